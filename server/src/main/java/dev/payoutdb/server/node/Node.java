@@ -299,7 +299,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 context.send(
                         peer,
                         Protos.createReply(envelope)
-                                .setLogSummary(context.getLog().getSummary()));
+                                .setLogSummary(context.getLog().getSummary().toBuilder()
+                                        .setCommittedPosition(
+                                                context.getCommitted().getPosition())));
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
             case SWITCHOVER_PROBE -> switchoverTarget.receiveProbe(peer, envelope);
             case SWITCHOVER_OFFER -> switchoverTarget.receiveOffer(envelope.getSwitchoverOffer());
@@ -386,14 +388,15 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     Code.NOT_FOUND,
                     "The topology has no witness_group=%s.".formatted(request.getWitnessGroup()));
         } else if (!AdminResults.refuseOtherEpoch(context, router, envelope, request, epoch)) {
-            PromotionPlan plan = PromotionPlan.createFailover(request);
-            Optional<String> refusal = detector.findForcedRefusal(plan);
-            if (refusal.isPresent()) {
-                AdminResults.reply(context, router, envelope, Code.PRECONDITION_FAILED, refusal.get());
-                return;
-            }
-            detector.requestPromotion(plan, epoch);
-            AdminResults.reply(context, router, envelope, Code.OK, "");
+            detector.requestFailover(
+                    PromotionPlan.createFailover(request),
+                    epoch,
+                    refusal -> AdminResults.reply(
+                            context,
+                            router,
+                            envelope,
+                            refusal.isPresent() ? Code.PRECONDITION_FAILED : Code.OK,
+                            refusal.orElse("")));
         }
     }
 

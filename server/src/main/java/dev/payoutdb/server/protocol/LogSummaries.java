@@ -1,5 +1,6 @@
 package dev.payoutdb.server.protocol;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import java.util.Comparator;
@@ -59,6 +60,20 @@ public final class LogSummaries {
                         start.getEpoch() > base.getEpoch() || other.getBase().equals(base))
                 .forEach(extended::addEpochStarts);
         return extended.build();
+    }
+
+    /** Returns the summary of the positions {@code (afterPosition, endPosition]}, which {@code log} retains. */
+    public static LogSummary sliceLog(LogSummary log, long afterPosition, long endPosition) {
+        LogSummary.Builder slice = LogSummary.newBuilder()
+                .setBase(Protos.createPoint(getEpochAt(log, afterPosition), afterPosition))
+                .setEndPosition(endPosition);
+        long position = endPosition;
+        while (position > afterPosition) {
+            LogPoint start = getRunStart(log, position);
+            position = Math.max(afterPosition, start.getPosition() - 1);
+            slice.addEpochStarts(0, Protos.createPoint(start.getEpoch(), position + 1));
+        }
+        return slice.build();
     }
 
     private static LogPoint getRunStart(LogSummary log, long position) {

@@ -231,6 +231,7 @@ final class WitnessShard {
                 .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
                         || getActiveLog().hasDamage())
                 .setLog(storage.getReadableSummary())
+                .addAllLogsAfterDamage(storage.listSummariesAfterDamage())
                 .setCommittedPosition(committedPosition)
                 .setFormattedForRestore(storage.getMetadata().getFormattedForRestore())
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
@@ -241,6 +242,7 @@ final class WitnessShard {
     WitnessStatus getLogStatus() {
         return WitnessStatus.newBuilder()
                 .setLog(storage.getReadableSummary())
+                .addAllLogsAfterDamage(storage.listSummariesAfterDamage())
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
                 .build();
     }

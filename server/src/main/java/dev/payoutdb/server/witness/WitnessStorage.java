@@ -10,9 +10,12 @@ import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.ChunkPages;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A witness's metadata and logs for one shard. A reset does not delete the log, which may hold the last copy of a body.
@@ -69,14 +72,22 @@ public final class WitnessStorage {
         LogSummary summary = activeLog.getSummary();
         return activeLog
                 .findDamage(0)
-                .map(damage -> summary.toBuilder()
-                        .setEndPosition(damage.afterPosition())
-                        .clearEpochStarts()
-                        .addAllEpochStarts(summary.getEpochStartsList().stream()
-                                .filter(start -> start.getPosition() <= damage.afterPosition())
-                                .toList())
-                        .build())
+                .map(damage -> LogSummaries.sliceLog(summary, summary.getBase().getPosition(), damage.afterPosition()))
                 .orElse(summary);
+    }
+
+    /** Returns the summary of the intact, possibly empty part after each damaged range of the active log. */
+    List<LogSummary> listSummariesAfterDamage() {
+        List<LogSummary> summaries = new ArrayList<>();
+        Optional<ShardLog.DamagedRange> damage = activeLog.findDamage(0);
+        while (damage.isPresent()) {
+            long afterPosition = damage.get().endPosition();
+            damage = activeLog.findDamage(afterPosition);
+            long endPosition = damage.map(ShardLog.DamagedRange::afterPosition)
+                    .orElse(activeLog.getEnd().getPosition());
+            summaries.add(LogSummaries.sliceLog(activeLog.getSummary(), afterPosition, endPosition));
+        }
+        return summaries;
     }
 
     /** Detaches the active log, and continues with an empty one at {@code base}. */

@@ -206,6 +206,151 @@ class ForcedSelectionTest extends ForcedScenario {
         awaitReceipts(List.of(writePayout()));
     }
 
+    @SeededTest
+    void ranksAWitnessAboveTheTargetsUncommittedEpochStart(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        leaveUncommittedEpochStart(standby, survivor);
+
+        forceFailover();
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void ranksAWitnessAboveAnotherNodesUncommittedEpochStart(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        leaveUncommittedEpochStart(westReplica, survivor);
+
+        forceFailover();
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    /** Forces a failover to {@code target} while {@code survivor} is stopped. Its epoch start reaches no witness. */
+    private void leaveUncommittedEpochStart(Machine target, Machine survivor) {
+        survivor.crash();
+        cluster.runFor(3_000);
+        operator.forceFailover(target, SPARE_WITNESS_GROUP);
+        cluster.runFor(1_400);
+        PacketFilter partition = network.dropPackets(
+                packet -> getMachine(packet.destination()).getSpec().kind() == ProcessKind.WITNESS);
+        cluster.runFor(3_000);
+        target.crash();
+        cluster.runFor(1_000);
+        partition.remove();
+        target.start();
+        survivor.start();
+        cluster.runFor(5_000);
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+    }
+
+    @SeededTest
+    void takesNoEpochWhileTheGroupToInstallIsStopped(long seed) {
+        writePayoutInEastOnly(seed);
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+        cluster.runFor(3_000);
+
+        operator.forceFailover(standby, "");
+
+        assertOrdinaryRecovery();
+    }
+
+    @SeededTest
+    void takesNoEpochWhileASurvivingWitnessIsSilent(long seed) {
+        writePayoutInEastOnly(seed);
+        Machine survivor = getEastWitness();
+        cluster.getMachines(Site.EAST).stream()
+                .filter(machine -> !machine.equals(survivor))
+                .forEach(Machine::crash);
+        cluster.runFor(5_000);
+        survivor.crash();
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+
+        assertOrdinaryRecovery();
+    }
+
+    @SeededTest
+    void reportsAForcedEpochWithoutAPrimary(long seed) {
+        keepPayoutAtOneWitness(seed);
+        cluster.runFor(3_000);
+        operator.forceFailover(westReplica, SPARE_WITNESS_GROUP);
+        cluster.runFor(1_400);
+        westReplica.crash();
+
+        cluster.runFor(15_000);
+
+        assertThat(standby.listConditionCodes()).contains("candidacy_blocked");
+        forceFailover();
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @SeededTest
+    void discardsTheRecordsOfADamagedWitnessOnlyOnRequest(long seed) {
+        writePayoutInEastOnly(seed);
+        String damagedKey = witnessedKey;
+        Machine survivor = keepPayoutAtOneWitness();
+        flipBit(survivor, damagedKey);
+        restart(survivor);
+        cluster.runFor(5_000);
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        assertNoPromotion();
+
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        setBankConnected(true);
+        confirmAndSignOff();
+    }
+
+    @SeededTest
+    void copiesTheRecordsAfterADamagedChunkThatTheTargetHas(long seed) {
+        startWithOneRegion(seed, 1);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String replicatedKey = writePayout();
+        cluster.runFor(200);
+        Machine survivor = keepPayoutAtOneWitness();
+        flipBit(survivor, replicatedKey);
+        restart(survivor);
+        cluster.runFor(5_000);
+
+        forceFailover();
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    private void writePayoutInEastOnly(long seed) {
+        startWithOneRegion(seed, 1);
+        writePayoutInEastOnly();
+    }
+
+    private void writePayoutInEastOnly() {
+        setBankConnected(false);
+        stallReplication();
+        cluster.runFor(1_000);
+        witnessedKey = writePayout();
+        cluster.runFor(1_000);
+    }
+
+    private Machine getEastWitness() {
+        return cluster.getMachines(Site.EAST).stream()
+                .filter(machine -> machine.getSpec().kind() == ProcessKind.WITNESS)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Starts every process after the forced request has expired, and expects an unforced promotion without a loss. */
+    private void assertOrdinaryRecovery() {
+        cluster.runFor(30_000);
+        setBankConnected(true);
+        awaitPromotionAfter(cluster::healAll);
+        assertThat(getNewestLedger().isForced()).isFalse();
+        awaitReceipts(List.of(witnessedKey));
+    }
+
     /** Returns the only machine that still has the unsent payout {@link #witnessedKey}. */
     private Machine keepPayoutAtOneWitness(long seed) {
         startWithOneRegion(seed, 1);
@@ -213,17 +358,11 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     private Machine keepPayoutAtOneWitness() {
-        setBankConnected(false);
-        stallReplication();
-        cluster.runFor(1_000);
-        witnessedKey = writePayout();
-        cluster.runFor(1_000);
-        List<Machine> east = cluster.getMachines(Site.EAST);
-        Machine survivor = east.stream()
-                .filter(machine -> machine.getSpec().kind() == ProcessKind.WITNESS)
-                .findFirst()
-                .orElseThrow();
-        east.stream().filter(machine -> !machine.equals(survivor)).forEach(Machine::destroy);
+        writePayoutInEastOnly();
+        Machine survivor = getEastWitness();
+        cluster.getMachines(Site.EAST).stream()
+                .filter(machine -> !machine.equals(survivor))
+                .forEach(Machine::destroy);
         network.removeAllFilters();
         return survivor;
     }

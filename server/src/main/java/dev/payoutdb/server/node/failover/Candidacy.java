@@ -47,7 +47,7 @@ public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
 
     /** How long a forced candidacy waits for a surviving witness. A router waits 30 s for the promotion. */
-    private static final long SURVIVOR_TIMEOUT_MS = 20_000;
+    static final long SURVIVOR_TIMEOUT_MS = 20_000;
 
     /**
      * What the failure detector knew.
@@ -60,6 +60,7 @@ public final class Candidacy {
      * @param survey the latest statuses of the witnesses, by name
      * @param survivors the last statuses of the witnesses that have outlived the primary, by name
      * @param discardsWitnessRecords see {@link PromotionPlan}
+     * @param earlierAnswers the answers to the check of a forced request
      * @param grantTimeout shared by this node's candidacies
      */
     public record Inputs(
@@ -71,7 +72,13 @@ public final class Candidacy {
             Map<String, WitnessStatus> survey,
             Map<String, WitnessStatus> survivors,
             boolean discardsWitnessRecords,
+            EarlierAnswers earlierAnswers,
             GrantTimeout grantTimeout) {}
+
+    /** The answers to queries that were sent at least {@code waitedMs} before the candidacy. Late ones are still added. */
+    public record EarlierAnswers(Map<String, WitnessStatus> statuses, Map<String, LogSummary> nodeLogs, long waitedMs) {
+        static final EarlierAnswers NONE = new EarlierAnswers(Map.of(), Map.of(), 0);
+    }
 
     private final ShardContext context;
     private final Scope scope;
@@ -193,7 +200,9 @@ public final class Candidacy {
         sendSeals();
         if (isForced()) {
             long deadlineMs = context.getMonotonicMs() + SURVIVOR_TIMEOUT_MS;
-            scope.schedule(Recovery.FORCED_SURVEY_MS, () -> selectReachableLog(deadlineMs));
+            scope.schedule(
+                    Recovery.FORCED_SURVEY_MS - inputs.earlierAnswers().waitedMs(),
+                    () -> selectReachableLog(deadlineMs));
         }
     }
 
@@ -286,26 +295,27 @@ public final class Candidacy {
 
     /** Without a seal quorum, copies the reachable log. It waits until {@code deadlineMs} for a silent witness that has more. */
     private void selectReachableLog(long deadlineMs) {
-        List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
-        sources.forEach(source -> unsealedStatuses.remove(source.name()));
-        sources.addAll(ForcedSelection.listSources(context, unsealedStatuses));
-        nodeLogs.forEach((node, log) -> sources.add(CopyPlan.Source.createUnfenced(node, log)));
-        ForcedSelection selection = new ForcedSelection(context, sources);
-        for (Map.Entry<String, LogSummary> entry : nodeLogs.entrySet()) {
-            if (selection.omitsRecordsOf(entry.getValue())) {
-                failCandidacy(
-                        "node=%s has records through position=%d, which this node cannot copy. Force the failover to that node"
-                                .formatted(entry.getKey(), entry.getValue().getEndPosition()));
-                return;
-            }
-        }
+        inputs.earlierAnswers().statuses().forEach(unsealedStatuses::putIfAbsent);
+        inputs.earlierAnswers().nodeLogs().forEach(nodeLogs::putIfAbsent);
         Map<String, WitnessStatus> statuses = new TreeMap<>(unsealedStatuses);
         statuses.putAll(sealed);
+        ForcedSelection selection = new ForcedSelection(context, statuses, nodeLogs);
+        Optional<String> omittedNode = selection.describeOmittedNode();
+        if (omittedNode.isPresent()) {
+            failCandidacy(omittedNode.get());
+            return;
+        }
         boolean haveSurvivorsAnswered =
                 statuses.keySet().containsAll(inputs.survivors().keySet());
         inputs.survivors().forEach(statuses::putIfAbsent);
         Optional<String> omission = selection.describeOmittedWitness(statuses);
         if (omission.isEmpty() || inputs.discardsWitnessRecords()) {
+            List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
+            sources.addAll(selection.getSources().stream()
+                    .filter(source -> sources.stream()
+                            .noneMatch(fenced -> fenced.name().equals(source.name())
+                                    && fenced.log().equals(source.log())))
+                    .toList());
             copyGap(selection.getLog(), sources);
         } else if (haveSurvivorsAnswered || context.getMonotonicMs() >= deadlineMs) {
             failCandidacy(omission.get());

@@ -45,6 +45,13 @@ final class CandidacyPreconditions {
         }
     }
 
+    void reportUnfinishedForcedEpoch(long forcedEpoch) {
+        recordBlocker(
+                "the forced failover of epoch=%d has not completed, which rules out an ordinary failover"
+                        .formatted(forcedEpoch),
+                "If its command has ended, force the failover again. See 'Forced failover' in the runbook.");
+    }
+
     /** Reports the witness {@code groups} that a candidacy waits for. */
     void reportAwaitedGroups(List<String> groups) {
         recordBlocker(

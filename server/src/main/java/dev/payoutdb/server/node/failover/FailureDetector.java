@@ -22,8 +22,8 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +75,7 @@ public final class FailureDetector {
     }
 
     private final ShardContext context;
+    private final Scope scope;
     private final Host host;
     private final Survey survey;
     private final CatchUp catchUp;
@@ -84,6 +85,7 @@ public final class FailureDetector {
     private final GrantTimeout grantTimeout = new GrantTimeout();
 
     private @Nullable PromotionPlan requestedPlan;
+    private Candidacy.EarlierAnswers precheckAnswers = Candidacy.EarlierAnswers.NONE;
     private long requestDeadlineMs;
     private long preparedAtMs = ShardContext.NEVER_MS;
     private long groupsAwaitedAtMs = ShardContext.NEVER_MS;
@@ -99,6 +101,7 @@ public final class FailureDetector {
 
     public FailureDetector(ShardContext context, Scope scope, Host host) {
         this.context = context;
+        this.scope = scope;
         this.host = host;
         restores = new RestoreEpochs(context);
         survey = new Survey(context, scope, this::evaluateSurvey);
@@ -122,17 +125,18 @@ public final class FailureDetector {
         pollIfSuspected();
     }
 
-    /**
-     * Returns why a forced {@code plan} would lose the records of a witness that answers. The candidacy checks that too, but only
-     * after it has taken a forced epoch, which rules out an ordinary failover.
-     */
-    public Optional<String> findForcedRefusal(PromotionPlan plan) {
-        if (!plan.isForced() || plan.discardsWitnessRecords()) {
-            return Optional.empty();
+    /** Handles an operator's request for a failover from {@code epoch}. {@code onReply} gets the refusal, if any. */
+    public void requestFailover(PromotionPlan plan, long epoch, Consumer<Optional<String>> onReply) {
+        if (plan.isForced()) {
+            new ForcedPrecheck(context, scope, survey, plan, host.getKnownEpoch(), onReply, answers -> {
+                        precheckAnswers = answers;
+                        requestPromotion(plan, epoch);
+                    })
+                    .queryLogs();
+        } else {
+            requestPromotion(plan, epoch);
+            onReply.accept(Optional.empty());
         }
-        Map<String, WitnessStatus> statuses = survey.getStatusesByWitness();
-        return new ForcedSelection(context, ForcedSelection.listSources(context, statuses))
-                .describeOmittedWitness(statuses);
     }
 
     /** Returns whether this node must catch up from a peer before it can start a candidacy. */
@@ -269,7 +273,12 @@ public final class FailureDetector {
         if (plan == null || !plan.isForced()) {
             long forcedEpoch = survey.getForcedEpoch();
             if (!SealQuorum.isSufficient(statuses, forcedEpoch)) {
-                preconditions.reportReplacedWitnesses(survey.getMemberStatuses().listReplaced());
+                if (survey.hasUnfinishedForcedEpoch(host.getKnownEpoch())) {
+                    preconditions.reportUnfinishedForcedEpoch(forcedEpoch);
+                } else {
+                    preconditions.reportReplacedWitnesses(
+                            survey.getMemberStatuses().listReplaced());
+                }
                 return;
             }
             LogSummary evidence = SealQuorum.selectEvidence(statuses, forcedEpoch);
@@ -431,7 +440,7 @@ public final class FailureDetector {
                         .setEpoch(epoch)
                         .setCandidacyId(context.environment().createRandomId())
                         .setNode(context.getName()))
-                .setWitnessGroup(plan.witnessGroup().isEmpty() ? previous.getWitnessGroup() : plan.witnessGroup())
+                .setWitnessGroup(plan.selectWitnessGroup(previous))
                 .setMembership(survey.getMemberStatuses().getMembership())
                 .setForcedEpoch(plan.isForced() ? epoch : survey.getForcedEpoch())
                 .build();
@@ -464,6 +473,9 @@ public final class FailureDetector {
                 survey.getStatusesByWitness(),
                 survey.getSurvivors(host.getKnownEpoch()),
                 plan.discardsWitnessRecords(),
+                plan.isForced() && plan.trigger() == PromotionTrigger.OPERATOR_REQUEST
+                        ? precheckAnswers
+                        : Candidacy.EarlierAnswers.NONE,
                 grantTimeout);
     }
 }

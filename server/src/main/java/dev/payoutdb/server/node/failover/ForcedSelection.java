@@ -5,6 +5,8 @@ import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.LogSummaries;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,29 +15,77 @@ import java.util.stream.Stream;
 /** The log that a forced failover continues: the most advanced reachable one that continues this node's committed log. */
 final class ForcedSelection {
     private final ShardContext context;
+    private final Map<String, LogSummary> nodeLogs;
+    private final List<CopyPlan.Source> sources;
+    private final List<LogSummary> committedLogs;
     private final LogSummary selected;
 
-    ForcedSelection(ShardContext context, List<CopyPlan.Source> sources) {
+    /** {@code statuses} and {@code nodeLogs} are the answers of the witnesses and of the other nodes, by name. */
+    ForcedSelection(ShardContext context, Map<String, WitnessStatus> statuses, Map<String, LogSummary> nodeLogs) {
         this.context = context;
+        this.nodeLogs = nodeLogs;
         LogSummary ownLog = context.getLog().getSummary();
+        sources = new ArrayList<>(listSources(statuses));
+        // A witness may not know of a commit that it took part in.
+        committedLogs =
+                new ArrayList<>(sources.stream().map(CopyPlan.Source::log).toList());
+        committedLogs.add(truncateLog(ownLog, context.getCommitted().getPosition()));
+        for (Map.Entry<String, LogSummary> entry : nodeLogs.entrySet()) {
+            sources.add(CopyPlan.Source.createUnfenced(entry.getKey(), entry.getValue()));
+            committedLogs.add(truncateLog(entry.getValue(), entry.getValue().getCommittedPosition()));
+        }
+        selected = selectLog(
+                ownLog,
+                context.getCommitted(),
+                sources.stream().map(CopyPlan.Source::log).toList(),
+                committedLogs);
+    }
+
+    /**
+     * Returns the most advanced log that contains {@code committed}. An epoch start at a log's end counts only if one of
+     * {@code committedLogs} has it, because that of an unfinished forced candidacy would rank a shorter log above a longer one.
+     */
+    static LogSummary selectLog(
+            LogSummary ownLog, LogPoint committed, List<LogSummary> otherLogs, List<LogSummary> committedLogs) {
+        Comparator<LogSummary> byRank = Comparator.<LogSummary, LogSummary>comparing(
+                        log -> stripEpochStarts(log, committedLogs), LogSummaries.BY_END)
+                .thenComparing(LogSummaries.BY_END);
         // This node's uncommitted tail may be what reaches a witness's base.
-        List<LogSummary> logs = Stream.concat(sources.stream().map(CopyPlan.Source::log), Stream.of(ownLog))
-                .toList();
-        selected = logs.stream()
+        List<LogSummary> logs =
+                Stream.concat(otherLogs.stream(), Stream.of(ownLog)).toList();
+        return logs.stream()
                 .map(log -> SealQuorum.extendBackward(log, logs))
-                .filter(log -> LogSummaries.contains(log, context.getCommitted())
-                        && LogSummaries.BY_END.compare(log, ownLog) > 0)
-                .max(LogSummaries.BY_END)
+                .filter(log -> LogSummaries.contains(log, committed) && byRank.compare(log, ownLog) > 0)
+                .max(byRank)
                 .orElse(ownLog);
     }
 
-    /** Returns the logs in {@code statuses}, except those that a forced failover in this node's history has abandoned. */
-    static List<CopyPlan.Source> listSources(ShardContext context, Map<String, WitnessStatus> statuses) {
+    /** Returns {@code log} without the epoch starts at its end that none of {@code committedLogs} has. */
+    private static LogSummary stripEpochStarts(LogSummary log, List<LogSummary> committedLogs) {
+        long endPosition = log.getEndPosition();
+        for (LogPoint start : log.getEpochStartsList().reversed()) {
+            if (start.getPosition() == endPosition
+                    && start.getEpoch() > log.getBase().getEpoch()
+                    && committedLogs.stream().noneMatch(other -> LogSummaries.contains(other, start))) {
+                endPosition--;
+            }
+        }
+        return truncateLog(log, endPosition);
+    }
+
+    private static LogSummary truncateLog(LogSummary log, long endPosition) {
+        return LogSummaries.sliceLog(log, log.getBase().getPosition(), endPosition);
+    }
+
+    /** Returns the intact logs in {@code statuses}, except those that a forced failover in this node's history has abandoned. */
+    private List<CopyPlan.Source> listSources(Map<String, WitnessStatus> statuses) {
         long forcedEpoch = context.getState().getLedgers().getForcedEpoch();
         return statuses.entrySet().stream()
                 .filter(entry -> SealQuorum.isCurrent(entry.getValue(), forcedEpoch))
-                .map(entry -> CopyPlan.Source.createUnfenced(
-                        entry.getKey(), entry.getValue().getLog()))
+                .flatMap(entry -> Stream.concat(
+                                Stream.of(entry.getValue().getLog()),
+                                entry.getValue().getLogsAfterDamageList().stream())
+                        .map(log -> CopyPlan.Source.createUnfenced(entry.getKey(), log)))
                 .toList();
     }
 
@@ -43,25 +93,31 @@ final class ForcedSelection {
         return selected;
     }
 
+    List<CopyPlan.Source> getSources() {
+        return sources;
+    }
+
     /** Returns whether {@code log} has later records than the selection. Epoch starts at its end hold no payout. */
-    boolean omitsRecordsOf(LogSummary log) {
-        long endPosition = log.getEndPosition();
-        for (LogPoint start : log.getEpochStartsList().reversed()) {
-            if (start.getPosition() == endPosition
-                    && start.getEpoch() > log.getBase().getEpoch()) {
-                endPosition--;
-            }
-        }
-        return LogSummaries.BY_END.compare(
-                        log.toBuilder().setEndPosition(endPosition).build(), selected)
+    private boolean omitsRecordsOf(LogSummary log) {
+        return LogSummaries.BY_END.compare(stripEpochStarts(log, List.of()), stripEpochStarts(selected, committedLogs))
                 > 0;
+    }
+
+    /** Returns an explanation for the operator if the selection omits the records of a node. */
+    Optional<String> describeOmittedNode() {
+        return nodeLogs.entrySet().stream()
+                .filter(entry -> omitsRecordsOf(entry.getValue()))
+                .findFirst()
+                .map(entry ->
+                        "node=%s has records through position=%d, which node=%s cannot copy. Force the failover to the node that has them."
+                                .formatted(entry.getKey(), entry.getValue().getEndPosition(), context.getName()));
     }
 
     /** Returns an explanation for the operator if the selection omits the records of a witness in {@code statuses}. */
     Optional<String> describeOmittedWitness(Map<String, WitnessStatus> statuses) {
-        return listSources(context, statuses).stream()
+        return listSources(statuses).stream()
                 .filter(source -> omitsRecordsOf(source.log()))
-                .findFirst()
+                .max(Comparator.comparing(CopyPlan.Source::log, LogSummaries.BY_END))
                 .map(source ->
                         "witness=%s has records through %s, but node=%s can continue its log only through %s. Make that witness and the shard's other nodes reachable, and force the failover to the node that is furthest ahead. If that is impossible, add --discard-witness-records (discard_witness_records in the API), which loses those records."
                                 .formatted(

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.PromotionTrigger;
+import dev.payoutdb.core.proto.ShardRecord;
 
 /**
  * Why a node starts a candidacy.
@@ -33,6 +34,10 @@ public record PromotionPlan(
 
     public static PromotionPlan createAutomatic(PromotionCause cause) {
         return new PromotionPlan(cause, PromotionTrigger.NO_TRIGGER, Attribution.getDefaultInstance(), "");
+    }
+
+    String selectWitnessGroup(ShardRecord previous) {
+        return witnessGroup.isEmpty() ? previous.getWitnessGroup() : witnessGroup;
     }
 
     boolean isForced() {

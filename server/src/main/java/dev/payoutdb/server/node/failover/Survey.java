@@ -38,6 +38,8 @@ final class Survey {
     /** A witness that reports this much silence has not failed together with the primary. */
     private static final long SURVIVOR_SILENCE_MS = 3_000;
 
+    private static final long FORCED_EPOCH_TIMEOUT_MS = 10_000;
+
     private record Observation(WitnessStatus status, long askedAtMs, long receivedAtMs) {}
 
     private final ShardContext context;
@@ -297,6 +299,17 @@ final class Survey {
                         || witnessGroup.equals(context.resolveWitnessGroup(shardRecord.getWitnessGroup())));
         return hasLiveCandidate(epoch)
                 || (isInstalled && getRecentObservations().count() < 2);
+    }
+
+    /** Returns whether a forced epoch after {@code epoch} is overdue at two witnesses of its group. A restore retries by itself. */
+    boolean hasUnfinishedForcedEpoch(long epoch) {
+        return shardRecord.getForcedEpoch() > epoch
+                && !context.getState().getHeader().hasRestoredFrom()
+                && context.getMonotonicMs() - recordChangedAtMs >= FORCED_EPOCH_TIMEOUT_MS
+                && getStatuses().stream()
+                                .filter(status -> !SealQuorum.isCurrent(status, shardRecord.getForcedEpoch()))
+                                .count()
+                        >= 2;
     }
 
     private boolean isLiveCandidate(EpochGrant grant, long silenceMs, long afterEpoch) {

@@ -1,0 +1,125 @@
+package dev.payoutdb.server.node.failover;
+
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.LogSummaryQuery;
+import dev.payoutdb.core.proto.WitnessQuery;
+import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that a requested forced failover can complete. The candidacy checks the logs too, but only after it has taken a
+ * forced epoch, which rules out an ordinary failover.
+ */
+final class ForcedPrecheck {
+    private static final Logger LOG = LoggerFactory.getLogger(ForcedPrecheck.class);
+    private static final long POLL_INTERVAL_MS = 500;
+
+    /** A router waits 5 s for the reply. */
+    private static final long REPLY_TIMEOUT_MS = 2_000;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final Survey survey;
+    private final PromotionPlan plan;
+    private final Map<String, WitnessStatus> survivors;
+    private final Consumer<Candidacy.EarlierAnswers> onPassed;
+    private final long startedAtMs;
+    private final Map<String, WitnessStatus> statuses = new TreeMap<>();
+    private final Map<String, LogSummary> nodeLogs = new TreeMap<>();
+    private Consumer<Optional<String>> onReply;
+
+    /** {@code onReply} gets the refusal, if any, once. A request that waits for a silent survivor counts as accepted. */
+    ForcedPrecheck(
+            ShardContext context,
+            Scope scope,
+            Survey survey,
+            PromotionPlan plan,
+            long knownEpoch,
+            Consumer<Optional<String>> onReply,
+            Consumer<Candidacy.EarlierAnswers> onPassed) {
+        this.context = context;
+        this.scope = scope;
+        this.survey = survey;
+        this.plan = plan;
+        this.onReply = onReply;
+        this.onPassed = onPassed;
+        survivors = survey.getSurvivors(knownEpoch);
+        startedAtMs = context.getMonotonicMs();
+    }
+
+    void queryLogs() {
+        survey.poll();
+        for (String witness : context.getProcessNames(ProcessKind.WITNESS)) {
+            scope.request(
+                    witness,
+                    context.createMessage()
+                            .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
+                    Candidacy.SURVIVOR_TIMEOUT_MS,
+                    reply -> statuses.put(witness, reply.getWitnessStatus()),
+                    () -> {});
+        }
+        for (String node : context.getPeerNodes()) {
+            scope.request(
+                    node,
+                    context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance()),
+                    REPLY_TIMEOUT_MS,
+                    reply -> nodeLogs.put(node, reply.getLogSummary()),
+                    () -> {});
+        }
+        scope.schedule(POLL_INTERVAL_MS, this::evaluateLogs);
+    }
+
+    private void evaluateLogs() {
+        long elapsedMs = context.getMonotonicMs() - startedAtMs;
+        Map<String, WitnessStatus> knownStatuses = new TreeMap<>(survivors);
+        knownStatuses.putAll(statuses);
+        Optional<String> refusal = findRefusal(knownStatuses);
+        Optional<String> refusalWithoutSurvivors = findRefusal(statuses);
+        if (elapsedMs > Candidacy.SURVIVOR_TIMEOUT_MS) {
+            refuseRequest(refusal.orElse("The request has expired. Repeat it."));
+        } else if (refusal.isEmpty()) {
+            sendReply(Optional.empty());
+            onPassed.accept(new Candidacy.EarlierAnswers(statuses, nodeLogs, POLL_INTERVAL_MS));
+        } else if (elapsedMs < REPLY_TIMEOUT_MS) {
+            queryLogs();
+        } else if (refusalWithoutSurvivors.isPresent()) {
+            refuseRequest(refusalWithoutSurvivors.get());
+        } else {
+            sendReply(Optional.empty());
+            queryLogs();
+        }
+    }
+
+    private Optional<String> findRefusal(Map<String, WitnessStatus> knownStatuses) {
+        String group = context.resolveWitnessGroup(plan.selectWitnessGroup(survey.getRecord()));
+        if (context.getWitnesses(group).stream().filter(statuses::containsKey).count() < 2) {
+            return Optional.of(
+                    "node=%s reaches fewer than two witnesses of witness_group=%s. Start them, or name a spare group with --witness-group (witness_group in the API)."
+                            .formatted(context.getName(), group));
+        }
+        ForcedSelection selection = new ForcedSelection(context, statuses, nodeLogs);
+        return selection
+                .describeOmittedNode()
+                .or(() -> plan.discardsWitnessRecords()
+                        ? Optional.empty()
+                        : selection.describeOmittedWitness(knownStatuses));
+    }
+
+    private void refuseRequest(String reason) {
+        LOG.warn("Starting no forced candidacy: {}", reason);
+        sendReply(Optional.of(reason));
+    }
+
+    private void sendReply(Optional<String> refusal) {
+        onReply.accept(refusal);
+        onReply = _ -> {};
+    }
+}
