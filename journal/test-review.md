@@ -196,3 +196,16 @@ Models that had not written these changes reviewed them by reading.
 That guess failed: both pass on one core beside 5 and beside 12 busy loops. The cause is unknown, and the tests are unchanged.
 
 `InputRulesIT` failed once because its simulated bank ended at its start, with an empty log. Nothing was out of memory. Other fault scripts were running on that machine, so I suspect a signal to a reused process ID, but did not show it.
+
+## The tests of 0.6.0
+
+Models that had not written these changes reviewed them by reading.
+
+| Test or check | Verdict |
+|---|---|
+| `AuditorTest`, `InvalidReceiptTest`, `CancelledRunCheckTest`, `PayoutAudit`, `PayRunAudit`, and the format versions | As strict |
+| `UnansweredCheckTest` | Changed behavior, and still exact. A first payroll's row now waits for its other spellings. |
+| `FirstReadTest` | Changed behavior: a cancellation is confirmed only after the read. **One case is lost:** no test there has a foreign receipt that cancels an accepted replacement. |
+
+The check before a forced failover made `ForcedFailoverTest.rebuildsSeveralPagesOfClaimsFromAShardThatKeepsTakingWrites` exceed its 2,000 ms. The limit stays.
+The recovery had waited for its 250 ms timer between the scan and the rebuild, and now goes on at once.

@@ -143,7 +143,13 @@ final class ForcedRecovery {
 
     private void finishStep(List<Ledger> ledgers, Step step) {
         ledgers.forEach(ledger -> commitLog.append(Reconciler.createStep(ledger, step, LedgerUpdate.newBuilder())));
-        commitLog.awaitAllApplied(() -> running = false);
+        commitLog.awaitAllApplied(() -> {
+            running = false;
+            // A failed scan is retried only by the timer.
+            if (!ledgers.isEmpty()) {
+                runNextStep();
+            }
+        });
     }
 
     /** Scans the log of each of {@code banks} in turn, and stops at the first that does not answer. */
