@@ -16,6 +16,6 @@ Shrinking the circuit breaker's window instead leaves one payout `uncertain` at 
 
 **Cost.** One more request in each probe at a bank with limit headers. A bank whose log and lookups both fail gets no payouts, even if it would accept them.
 
-**Limit.** What a gateway sends before a read has failed and the next probe has ended still becomes `uncertain`. After limit headers, any 200 counts as the bank's answer, and so does a 429.
+**Limit.** What a gateway sends before a read has failed and the next probe has ended still becomes `uncertain`. A [429 counts as the bank's answer](probe-passes-429-during-outage.md). Any 200 did too, until a [later fix](probe-passes-maintenance-page.md).
 
 **Tests.** `LoadBalancerOutageTest`. `HttpRepliesTest.probesOnceWhileIdle` asserted a first probe of one request, which a load balancer can pass alone. It now asserts the exact requests of one probe.

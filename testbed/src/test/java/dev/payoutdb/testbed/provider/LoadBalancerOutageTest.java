@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.provider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
@@ -15,9 +16,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the HTTP adapter's probe against a load balancer that answers {@code /v1/limits} without the bank. */
 class LoadBalancerOutageTest extends AdapterFixture {
@@ -25,15 +28,20 @@ class LoadBalancerOutageTest extends AdapterFixture {
     private static final int NO_REPLY = 0;
 
     private final AtomicInteger probeCount = new AtomicInteger();
+    private final AtomicInteger readCount = new AtomicInteger();
     private volatile boolean servesLimits;
     private volatile int logStatus = 200;
     private volatile int lookupStatus = 200;
+    private volatile String readBody = "{\"data\": [], \"receipts\": []}";
+    private volatile Duration readDelay = Duration.ZERO;
+    private volatile int retryAfterSeconds;
     private HttpServer loadBalancer;
 
     @BeforeEach
     void startLoadBalancer() throws IOException {
         loadBalancer = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::handleRequest);
+        loadBalancer.setExecutor(Thread::startVirtualThread);
         loadBalancer.start();
     }
 
@@ -105,6 +113,84 @@ class LoadBalancerOutageTest extends AdapterFixture {
         await().during(Duration.ofSeconds(1)).until(adapter::isReady);
     }
 
+    @ParameterizedTest(name = "logStatus={0}, hasLimits={1}")
+    @CsvSource({"200, true", "502, true", "502, false"})
+    void isNotReadyWhileAMaintenancePageAnswers(int newLogStatus, boolean hasLimits) throws Exception {
+        connectToLoadBalancer(hasLimits);
+        await().until(adapter::isReady);
+        String bankBody = readBody;
+        readBody = "<html>Maintenance</html>";
+        logStatus = newLogStatus;
+        this.<ReadResult>awaitResult(onResult -> adapter.readReceiptLog("", onResult));
+
+        await().untilAsserted(() -> assertThat(adapter.getUnreadyReason()).contains("no list of receipts"));
+        assertThat(adapter.isReady()).isFalse();
+
+        readBody = bankBody;
+        logStatus = 200;
+        await().until(adapter::isReady);
+    }
+
+    @Test
+    void becomesReadyIfOnlyTheReadsAreSlow() {
+        readDelay = Duration.ofSeconds(10);
+        connectToLoadBalancer(true);
+
+        await().atMost(Duration.ofMinutes(2)).until(() -> adapter.isReady() || probeCount.get() > 4);
+        assertThat(adapter.isReady()).isTrue();
+    }
+
+    @Test
+    void sendsNoLookupBeforeRetryAfter() {
+        logStatus = 503;
+        retryAfterSeconds = 3_600;
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.getUnreadyReason().contains("Retry-After"));
+        await().during(Duration.ofSeconds(1))
+                .untilAsserted(() -> assertThat(readCount).hasValue(1));
+    }
+
+    @Test
+    void becomesReadyAfterRetryAfterIfOnlyTheLogFails() {
+        logStatus = 503;
+        retryAfterSeconds = 1;
+        connectToLoadBalancer(true);
+
+        await().until(adapter::isReady);
+    }
+
+    @ParameterizedTest(name = "hasLimits={0}")
+    @ValueSource(booleans = {false, true})
+    void isNotReadyAtTheEndOfTheRetryAfterOfAnOutage(boolean hasLimits) throws Exception {
+        connectToLoadBalancer(hasLimits);
+        await().until(adapter::isReady);
+        logStatus = 503;
+        lookupStatus = 503;
+        retryAfterSeconds = 2;
+        readDelay = Duration.ofMillis(500);
+        int initialReadCount = readCount.get();
+        this.<ReadResult>awaitResult(onResult -> adapter.readReceiptLog("", onResult));
+
+        await().pollInterval(Duration.ofMillis(5)).until(() -> readCount.get() > initialReadCount + 1);
+        assertThat(adapter.isReady()).isFalse();
+
+        // The log stays down.
+        lookupStatus = 200;
+        await().atMost(Duration.ofMinutes(1)).until(adapter::isReady);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like a bank that throttles", withExceptions = AssertionError.class)
+    void isNotReadyIfTheLoadBalancerThrottlesAProbeDuringAnOutage() {
+        logStatus = 502;
+        lookupStatus = 429;
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.isReady() || adapter.getUnreadyReason().contains("429"));
+        assertThat(adapter.isReady()).isFalse();
+    }
+
     private void connectToLoadBalancer(boolean hasLimits) {
         servesLimits = hasLimits;
         replaceAdapter(loadBalancer.getAddress().getPort());
@@ -121,9 +207,15 @@ class LoadBalancerOutageTest extends AdapterFixture {
                 if (servesLimits) {
                     exchange.getResponseHeaders().add("Max-Payouts-Per-Request", "1000");
                 }
+            } else {
+                readCount.incrementAndGet();
+                Uninterruptibles.sleepUninterruptibly(readDelay);
+                if (retryAfterSeconds > 0) {
+                    exchange.getResponseHeaders().add("Retry-After", Integer.toString(retryAfterSeconds));
+                }
             }
             if (status != NO_REPLY) {
-                byte[] body = "{\"data\": [], \"receipts\": []}".getBytes(StandardCharsets.UTF_8);
+                byte[] body = readBody.getBytes(StandardCharsets.UTF_8);
                 exchange.sendResponseHeaders(status, body.length);
                 exchange.getResponseBody().write(body);
             }

@@ -142,7 +142,7 @@ final class SocketBank implements AutoCloseable {
             }
         }
         String reply = bodyLength == 0
-                ? formatReply(200, "Max-Payouts-Per-Request: 1000\r\n", "")
+                ? formatReply(200, "Max-Payouts-Per-Request: 1000\r\n", "{\"data\": []}")
                 : formatReply(200, "", "{\"receipts\": []}");
         socket.getOutputStream().write(reply.getBytes(ISO_8859_1));
     }

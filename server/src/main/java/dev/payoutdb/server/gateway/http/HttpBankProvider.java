@@ -190,6 +190,7 @@ public final class HttpBankProvider implements BankProvider {
     }
 
     private SubmitResult classifyRefusal(Reply reply, int payoutCount) {
+        probe.reportAnnouncedOutage(reply);
         int status = reply.status();
         if (status == STATUS_THROTTLED) {
             return new SubmitResult.Throttled(reply.getRetryAfterMs());
@@ -345,7 +346,8 @@ public final class HttpBankProvider implements BankProvider {
                 : Future.succeededFuture(classifyReadFailure(reply));
     }
 
-    private static ReadResult classifyReadFailure(Reply reply) {
+    private ReadResult classifyReadFailure(Reply reply) {
+        probe.reportAnnouncedOutage(reply);
         return reply.status() == STATUS_THROTTLED
                 ? new ReadResult.Throttled(reply.getRetryAfterMs())
                 : new ReadResult.Failed(reply.describeError());

@@ -121,6 +121,11 @@ final class ProviderHttpClient {
         return canSendRead() && unwrittenRequestCount.get() < MAX_UNWRITTEN_REQUESTS && handshakeCount.get() == 0;
     }
 
+    /** Completes when the present pause, such as a {@code Retry-After}, has ended. */
+    Future<Void> waitForPauseEnd() {
+        return waitForConnection(pacer.getRemainingPauseMs(), 0);
+    }
+
     /** Sends a request for which the gateway has taken no permit, once the rate limit allows it. */
     <T> Future<T> sendWithoutPermit(Supplier<Future<T>> sendRequest) {
         long delayMs = pacer.reserveDelayMs();

@@ -12,7 +12,9 @@ import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
 import io.vertx.core.Future;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -57,7 +59,9 @@ final class ProviderProbe {
 
     private final ProviderHttpClient client;
     private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
-    private final AdaptiveTimeout timeout = new AdaptiveTimeout(TIMEOUT_MS);
+    /** A load balancer's fast reply to one step must not shorten the timeout of the next. */
+    private final Map<Step, AdaptiveTimeout> timeoutsByStep = new EnumMap<>(Step.class);
+
     private volatile String failure = "No probe has been answered yet";
     private volatile boolean requested;
     /** Since the last probe, a request has failed, and was not merely slow. */
@@ -111,6 +115,13 @@ final class ProviderProbe {
         }
     }
 
+    /** Reports a 5xx with {@code Retry-After}, at whose end a submission would race the probe. It runs on the I/O thread. */
+    void reportAnnouncedOutage(Reply reply) {
+        if (reply.status() >= 500 && reply.getRetryAfterMs() > 0) {
+            reportFailure("A request got " + reply.describeError());
+        }
+    }
+
     private void sendProbeIfDue() {
         long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastProbeAtNanos);
         boolean isDue = elapsedMs >= (requested && failure.isEmpty() ? MIN_REQUESTED_INTERVAL_MS : intervalMs);
@@ -132,7 +143,16 @@ final class ProviderProbe {
 
     /** Runs {@code step} and those that must follow it. Returns why the provider is unusable, or an empty string. */
     private Future<String> runStep(Step step) {
-        return client.sendWithoutPermit(() -> sendProbe(step)).compose(reply -> findFailure(step, reply));
+        return sendAfterPause(step).compose(reply -> findFailure(step, reply));
+    }
+
+    private Future<Reply> sendAfterPause(Step step) {
+        return client.waitForPauseEnd()
+                .compose(_ -> client.sendWithoutPermit(() -> sendProbe(step)))
+                .map(reply -> {
+                    reportAnnouncedOutage(reply);
+                    return reply;
+                });
     }
 
     private Future<String> checkLogOrLookup() {
@@ -143,9 +163,15 @@ final class ProviderProbe {
 
     /** Returns why the bank has not answered {@code step}, or an empty string. The API must already be identified. */
     private Future<String> checkReachability(Step step) {
-        return client.sendWithoutPermit(() -> sendProbe(step))
-                .compose(reply ->
-                        isBankStatus(reply.status()) ? Future.succeededFuture("") : describeFailure(step, reply))
+        return sendAfterPause(step)
+                .compose(reply -> {
+                    if (reply.status() == STATUS_OK
+                            && !(reply.decodeReceipts(step == Step.LOG ? "data" : "receipts")
+                                    instanceof ReadResult.Page)) {
+                        return describeMissingList(step);
+                    }
+                    return isBankStatus(reply.status()) ? Future.succeededFuture("") : describeFailure(step, reply);
+                })
                 .otherwise(error -> error instanceof ReplyTooLargeException ? "" : error.toString());
     }
 
@@ -159,6 +185,7 @@ final class ProviderProbe {
     }
 
     private Future<Reply> sendProbe(Step step) {
+        AdaptiveTimeout timeout = timeoutsByStep.computeIfAbsent(step, _ -> new AdaptiveTimeout(TIMEOUT_MS));
         return switch (step) {
             case LIMITS -> client.sendGet(LIMITS_PATH, timeout, MAX_REPLY_BYTES);
             case LOG -> client.sendGet(LOG_PATH, timeout, MAX_REPLY_BYTES);
@@ -191,6 +218,10 @@ final class ProviderProbe {
         }
         if (status != STATUS_OK && !lacksEndpoint) {
             hasPassed &= !MISSING_ENDPOINT_STATUSES.contains(status);
+            if (step == Step.LOG && status >= 500 && hasPassed && !failure.isEmpty()) {
+                // The log of an identified bank may stay down after the rest has recovered.
+                return runStep(Step.LOOKUP);
+            }
             if (step == Step.LIMITS || !failure.isEmpty() || MISSING_ENDPOINT_STATUSES.contains(status)) {
                 return describeFailure(step, reply);
             }

@@ -20,6 +20,10 @@ final class RequestPacer {
         return System.nanoTime() - pausedUntilNanos < 0;
     }
 
+    synchronized long getRemainingPauseMs() {
+        return Math.max(0, Math.ceilDiv(pausedUntilNanos - System.nanoTime(), 1_000_000));
+    }
+
     synchronized String getPauseReason() {
         return pauseReason;
     }
@@ -34,7 +38,7 @@ final class RequestPacer {
 
     /** Makes {@code successor} wait for the rest of this pause. */
     synchronized void copyPauseTo(RequestPacer successor) {
-        successor.pauseRequests(Math.ceilDiv(pausedUntilNanos - System.nanoTime(), 1_000_000), pauseReason);
+        successor.pauseRequests(getRemainingPauseMs(), pauseReason);
     }
 
     synchronized void recordRequest() {
