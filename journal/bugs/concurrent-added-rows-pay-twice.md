@@ -12,6 +12,6 @@ its registration and its submission is not seen. Waiting without a limit was rej
 
 **Cost.** One more commit for each added file, and those 15 s in a run that has a missing row.
 
-**Test.** `PayRunManifestIT`, in `raceTwoFilesOfAddedRows`. `InputRulesIT.refusesAddedRowThatASuspendedCommandHasRecorded` is expected to fail.
+**Test.** `PayRunManifestIT`, in `raceTwoFilesOfAddedRows`. `InputRulesIT.paysWorkerOnceIfStalledSubmissionArrivesAfterAddedRow` is expected to fail.
 
 **Later.** A stalled command now [reads the manifest again](stalled-pay-ignores-added-file.md) before it goes on.

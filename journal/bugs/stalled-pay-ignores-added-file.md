@@ -19,4 +19,4 @@ or if the first resumes between the other's comparison and its registration. Onl
 
 **Cost.** After 15 s without a new payout, each batch makes one more read, and needs the manifest's shard. Such a command also stops if the other file was harmless.
 
-**Tests.** `StalledPayTest`. `InputRulesIT.refusesAddedRowThatASuspendedCommandHasRecorded` is still expected to fail.
+**Tests.** `StalledPayTest`. `InputRulesIT.paysWorkerOnceIfStalledSubmissionArrivesAfterAddedRow` is still expected to fail.

@@ -37,6 +37,7 @@ class CancelledRunCheckTest {
 
     private final Map<String, String> payoutsByKey = new HashMap<>();
     private final Map<String, List<String>> keysByAccount = new HashMap<>();
+    private final Map<String, String> failuresByAccount = new HashMap<>();
     private final AtomicInteger remainingOverloadCount = new AtomicInteger();
     private final Set<String> submittedAccountIds = ConcurrentHashMap.newKeySet();
 
@@ -107,6 +108,45 @@ class CancelledRunCheckTest {
                 .runCommand("pay", writePayroll(List.of("other", "s2")), "--retry-timeout=60");
 
         assertThat(submittedAccountIds).containsExactlyInAnyOrder("other", "s2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ScriptedRouter.UNAVAILABLE, ScriptedRouter.BRIEFLY_OVERLOADED})
+    void defersKnownAccountWhileLookupOfTooLateSpellingFails(String reply) throws IOException {
+        addRunWithOneRepaidAccount();
+        addPayout("dec-late", "LA-TE", 950, PAID);
+        failuresByAccount.put("late", reply);
+
+        CommandRun run = createRouter(() -> CANCELLATION)
+                .runCommand("pay", writePayroll(List.of("LA-TE", "s2")), "--retry-timeout=0");
+
+        assertThat(submittedAccountIds).doesNotContain("LA-TE");
+        run.expectExit(6);
+    }
+
+    @Test
+    void defersKnownAccountWhileRouterRefusesGuessedSpelling() throws IOException {
+        addPayout("jan-late", "100", 950, TOO_LATE);
+        addPayout("dec-late", "00100", 950, PAID);
+        failuresByAccount.put("100", ScriptedRouter.BRIEFLY_OVERLOADED);
+
+        CommandRun run =
+                createRouter(() -> CANCELLATION).runCommand("pay", writePayroll(List.of("00100")), "--retry-timeout=0");
+
+        assertThat(submittedAccountIds).isEmpty();
+        run.expectExit(6);
+    }
+
+    @Test
+    void defersKnownAccountWithoutStoppedWageWhileListOfOpenRunOmitsShard() throws IOException {
+        addRunWithOneRepaidAccount();
+        addPayout("dec-other", "other", 950, PAID);
+
+        CommandRun run = createRouter(() -> CANCELLATION + ", \"unavailable_shards\": [1]")
+                .runCommand("pay", writePayroll(List.of("other", "s2")), "--retry-timeout=0");
+
+        assertThat(submittedAccountIds).containsExactly("s2");
+        run.expectExit(6);
     }
 
     @Test
@@ -248,6 +288,9 @@ class CancelledRunCheckTest {
     private String formatAccountKeys(String accountId) {
         if (remainingOverloadCount.getAndDecrement() > 0) {
             return ScriptedRouter.BRIEFLY_OVERLOADED;
+        }
+        if (failuresByAccount.containsKey(accountId)) {
+            return failuresByAccount.get(accountId);
         }
         return keysByAccount.containsKey(accountId)
                 ? "{\"idempotency_keys\": [\"" + String.join("\", \"", keysByAccount.get(accountId)) + "\"]}"

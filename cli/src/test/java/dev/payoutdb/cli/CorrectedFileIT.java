@@ -105,6 +105,49 @@ class CorrectedFileIT extends AbstractCommandTest {
         assertRefusal("fixed-a,EMP-417,9.50\n", "wrong-a");
     }
 
+    @Test
+    void refusesRespelledTooLateRowOfFirstOfTwoCancelledRuns() throws IOException {
+        assertRefusalAfterCancelledCorrection("x-0418");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A run does not record which runs it corrects, so only a shared account ID leads to them",
+            withExceptions = AssertionError.class)
+    void refusesRespelledTooLateRowOfRunThatSharesNoAccountIdWithItsCorrection() throws IOException {
+        assertRefusalAfterCancelledCorrection("x-418");
+    }
+
+    private void assertRefusalAfterCancelledCorrection(String correctedAccountId) throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("first", "wrong-1,x-0417,9.50\n", "wrong-2,x-0418,9.50\n");
+        String path = writePayroll("second-2," + correctedAccountId + ",9.50\n");
+        runWhilePaused(() -> {
+            runCommand(0, "pay", path, "--pay-run=second", "--corrects=first");
+            runCommand(0, "pay-run", "cancel", "second", "--reason=test", "--yes");
+        });
+        assertRefusal("third-1,x-417,9.50\nthird-2,x-418,9.50\n", "wrong-1", "--corrects=second");
+        runCommand(0, "pay", writePayroll("third-2,x-418,9.50\n"), "--corrects=second");
+    }
+
+    @Test
+    void refusesTooLateRowWithUnrelatedAccountIdByItsDestination() throws IOException {
+        startCluster(createOptions(), "east");
+        client.openSession().submitPayout(createRequest("a", "wrong-a", 950, null));
+        awaitSettlement("a");
+        runCommand(4, "pay-run", "cancel", "a", "--reason=test", "--yes");
+        Path path = directory.resolve("renumbered.csv");
+        String prefix = "idempotency_key,account_id,currency,routing_number,account_number,holder_name,amount\n"
+                + "fixed,emp-7,USD,011000015,000123456789,";
+        for (String cells : List.of("\"EXAMPLE, Zoe\",9.75\n", "Z. Example,9.50\n")) {
+            Files.writeString(path, prefix + cells);
+            assertThat(runCommand(5, "pay", path.toString(), "--corrects=a").errorOutput())
+                    .contains("what the key wrong-a has paid");
+        }
+        Files.writeString(path, prefix + "Bo Other,9.50\n");
+        runCommand(0, "pay", path.toString(), "--corrects=a");
+    }
+
     private void checkDeclaredFileWithUncommonSpellings() throws IOException {
         cancelRun("a", "wrong-a1,aB_0417,9.50\n", "wrong-a2,aB_0418,9.50\n");
         for (String accountId : List.of("AB_0417", "ab-417", "Ab417")) {

@@ -63,12 +63,22 @@ class InputRulesIT extends AbstractCommandTest {
 
     @Test
     @ExpectedToFail(
-            value = "A suspended command's recorded rows cannot be told from abandoned ones",
+            value = "A shard does not check a submission against the manifest's version",
             withExceptions = AssertionError.class)
-    void refusesAddedRowThatASuspendedCommandHasRecorded() throws IOException {
+    void paysWorkerOnceIfStalledSubmissionArrivesAfterAddedRow() throws IOException {
         startCluster(createOptions(), "east");
         client.openSession().openPayRun("may").registerKeys(List.of("may:00533"), false);
-        runCommand(5, "pay", writeKeylessPayroll("533,9.50,USD,011000015,777,Bo\n"), "--pay-run=may", "--add-rows");
+        runCommand(
+                "pay",
+                writeKeylessPayroll("533,9.50,USD,011000015,000123456789,Zoë Example\n"),
+                "--pay-run=may",
+                "--add-rows");
+        // The first command sent this batch before the manifest changed.
+        client.openSession()
+                .submitPayouts(
+                        List.of(new PayoutRequest("may:00533", "00533", 950, "USD", DESTINATION).withPayRunId("may")));
+        assertThat(client.openSession().openPayRun("may").listPayouts(null).stream())
+                .hasSize(1);
     }
 
     private void checkRetypedKeyAfterTheSample() throws IOException {

@@ -1,6 +1,5 @@
 package dev.payoutdb.cli.pay;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.SpillFile;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AddedRows implements Closeable {
     private static final int LOOKUP_BATCH_SIZE = 10_000;
-    /** The API masks the rest of an account number. */
-    private static final int VISIBLE_CHARACTER_COUNT = 4;
 
     private enum Source {
         ADDED_ROW,
@@ -195,29 +192,16 @@ final class AddedRows implements Closeable {
             case HOLDER_AND_NUMBER ->
                 destination == null
                         ? List.of()
-                        : List.of(
-                                getVisibleDigits(destination),
-                                Splitter.on(' ')
-                                        .splitToStream(IdentifierSpelling.canonicalize(destination.holderName()))
-                                        .sorted()
-                                        .toList());
+                        : List.of(PayeeIndex.getVisibleDigits(destination), PayeeIndex.listHolderWords(destination));
             case DESTINATION_AND_AMOUNT ->
                 destination == null
                         ? List.of()
                         : List.of(
-                                getVisibleDigits(destination),
+                                PayeeIndex.getVisibleDigits(destination),
                                 IdentifierSpelling.canonicalize(destination.routingNumber()),
                                 wage.amountMinor(),
                                 wage.currency());
         };
-    }
-
-    /** The API shows nothing of a number that has no more than the visible characters. */
-    private static String getVisibleDigits(Destination destination) {
-        String number = destination.accountNumber();
-        return number.length() <= VISIBLE_CHARACTER_COUNT
-                ? "*".repeat(VISIBLE_CHARACTER_COUNT)
-                : number.substring(number.length() - VISIBLE_CHARACTER_COUNT);
     }
 
     private void checkGroup(List<Entry> group, BitSet refusedRowNumbers, RowProblems problems) {

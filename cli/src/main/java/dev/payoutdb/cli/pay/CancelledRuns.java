@@ -23,9 +23,11 @@ import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Problem;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -57,7 +59,21 @@ final class CancelledRuns {
     }
 
     /** The accounts of a run's payouts that were not stopped. With {@code skippedShards}, it is read again at {@code expiresAtNanos}. */
-    private record TooLateAccounts(AccountIdIndex index, List<Integer> skippedShards, long expiresAtNanos) {
+    record TooLateAccounts(
+            Set<String> accountIds,
+            AccountIdIndex index,
+            PayeeIndex payees,
+            List<Integer> skippedShards,
+            long expiresAtNanos) {
+        /** Returns the accounts that may belong to the worker of {@code request}, by their ID or their destination. */
+        Set<String> findAccountIds(PayoutRequest request, boolean isNewAccount) {
+            Set<String> matches = new HashSet<>(index.findSpellings(request.accountId()));
+            payees.findOtherAccountId(request, isNewAccount)
+                    .filter(accountIds::contains)
+                    .ifPresent(matches::add);
+            return matches;
+        }
+
         boolean isExpired() {
             return !skippedShards.isEmpty() && System.nanoTime() - expiresAtNanos >= 0;
         }
@@ -69,6 +85,7 @@ final class CancelledRuns {
     private static final int MAX_CANCELLED_RUN_KEYS = 16;
 
     private static final int NO_SHARD = -1;
+    private static final int LOOKUP_BATCH_SIZE = 1_000;
 
     private final PayrollOptions options;
     private final Map<String, Optional<PayRun>> summariesByRunId = new ConcurrentHashMap<>();
@@ -88,10 +105,13 @@ final class CancelledRuns {
     /** The accounts whose whole history was read, and has only runs of {@link Relation#UNRELATED}. */
     private final Set<String> unrelatedAccountIds = ConcurrentHashMap.newKeySet();
 
-    /** The runs that the file may correct: those that it names, and the open ones in which a checked account has a payout. */
+    /** The runs that the file may correct: those that it names, and the open ones that share an account with the file or with a related run. */
     private final Set<String> relatedRunIds = ConcurrentHashMap.newKeySet();
 
     private final Map<String, TooLateAccounts> tooLateAccountsByRunId = new ConcurrentHashMap<>();
+
+    /** The rows that have the account ID and the amount of a stopped wage of each run. Guarded by {@code this}. */
+    private final Map<String, BitSet> stoppedRowNumbersByRunId = new HashMap<>();
 
     /** The file's other spellings of a stored account ID, from all batches. */
     private final Map<String, Set<String>> fileSpellingsByAccountId = new ConcurrentHashMap<>();
@@ -121,38 +141,75 @@ final class CancelledRuns {
         return relatedRunIds.size();
     }
 
-    /** Returns the too-late accounts of each related run. {@code onSkippedShard} gets an error for each shard that they omit. */
-    List<AccountIdIndex> readTooLateAccounts(PayoutdbClient client, Consumer<Problem> onSkippedShard) {
-        List<AccountIdIndex> indexes = new ArrayList<>();
+    /**
+     * Returns the too-late accounts of each related run. {@code onSkippedShard} gets each of {@code rows} that an omitted shard may have
+     * paid under another account ID. Without {@code --corrects}, a row that repeats a stopped wage is exempt.
+     */
+    List<TooLateAccounts> readTooLateAccounts(
+            PayoutdbClient client, List<PayrollRow> rows, BiConsumer<PayrollRow, Problem> onSkippedShard) {
+        List<TooLateAccounts> indexes = new ArrayList<>();
         for (String runId : relatedRunIds) {
             TooLateAccounts accounts = tooLateAccountsByRunId.compute(
                     runId,
                     (_, cached) -> cached == null || cached.isExpired() ? listTooLateAccounts(client, runId) : cached);
-            accounts.skippedShards()
-                    .forEach(shard -> onSkippedShard.accept(
-                            createShardError("Shard %d has not listed its payouts of the cancelled pay run %s."
-                                    .formatted(shard, runId))));
-            indexes.add(accounts.index());
+            for (int shard : accounts.skippedShards()) {
+                Problem error = createShardError(
+                        "Shard %d has not listed its payouts of the cancelled pay run %s.".formatted(shard, runId));
+                rows.stream()
+                        .filter(row -> !options.correctedRunIds.isEmpty() || !isStoppedRow(runId, row))
+                        .forEach(row -> onSkippedShard.accept(row, error));
+            }
+            indexes.add(accounts);
         }
         return indexes;
     }
 
-    private static TooLateAccounts listTooLateAccounts(PayoutdbClient client, String runId) {
+    private synchronized void markStoppedRow(String runId, PayrollRow row) {
+        stoppedRowNumbersByRunId.computeIfAbsent(runId, _ -> new BitSet()).set(Math.toIntExact(row.rowNumber()));
+    }
+
+    private synchronized boolean isStoppedRow(String runId, PayrollRow row) {
+        BitSet rowNumbers = stoppedRowNumbersByRunId.get(runId);
+        return rowNumbers != null && rowNumbers.get(Math.toIntExact(row.rowNumber()));
+    }
+
+    private TooLateAccounts listTooLateAccounts(PayoutdbClient client, String runId) {
         long startedAtNanos = System.nanoTime();
         List<Integer> skippedShards = new ArrayList<>();
-        AccountIdIndex index = new AccountIdIndex(
-                client
-                        .openSession()
-                        .openPayRun(runId)
-                        .listPayouts(null)
-                        .skipUnavailableShards(skippedShards::add)
-                        .stream()
-                        .filter(payout -> !isStopped(payout))
-                        .map(Payout::accountId)
-                        .toList());
+        Set<String> accountIds = new ObjectOpenHashSet<>();
+        PayeeIndex payees = new PayeeIndex();
+        client.openSession().openPayRun(runId).listPayouts(null).skipUnavailableShards(skippedShards::add).stream()
+                .forEach(payout -> {
+                    payees.addPayout(payout.accountId(), payout.destination(), payout.amountMinor(), payout.currency());
+                    if (!isStopped(payout)) {
+                        accountIds.add(payout.accountId());
+                    }
+                });
+        Iterables.partition(payees.getAccountIds(), LOOKUP_BATCH_SIZE)
+                .forEach(batch -> findRunsOfAccounts(client, batch));
+        AccountIdIndex index = new AccountIdIndex(List.copyOf(accountIds));
         // While a shard is unavailable, at most half of the time goes to listing the run again.
         long finishedAtNanos = System.nanoTime();
-        return new TooLateAccounts(index, skippedShards, finishedAtNanos + (finishedAtNanos - startedAtNanos));
+        return new TooLateAccounts(
+                accountIds, index, payees, skippedShards, finishedAtNanos + (finishedAtNanos - startedAtNanos));
+    }
+
+    /** A run does not name the runs that it corrects, so only its {@code accountIds} lead to them. It throws if a lookup fails. */
+    private void findRunsOfAccounts(PayoutdbClient client, List<String> accountIds) {
+        Iterator<AccountKeys> results =
+                EarlierPayments.lookUpAccountKeys(client, accountIds, 1).iterator();
+        Map<String, AccountKeys> keysByAccount = new HashMap<>();
+        for (String accountId : accountIds) {
+            AccountKeys keys = results.next();
+            Problem error = keys.error();
+            if (error != null && !PayoutLookup.isAbsence(error)) {
+                throw PayoutdbException.create(error);
+            }
+            if (error == null) {
+                keysByAccount.put(accountId, keys);
+            }
+        }
+        findRelatedRuns(client, keysByAccount);
     }
 
     /** Adds the runs that the accounts of {@code keysByAccount} show to be related, for rows that need no check themselves. */
@@ -348,6 +405,9 @@ final class CancelledRuns {
                         .filter(chain ->
                                 matchesAnyAmount || chain.hasPayout(payout -> hasEqualAmount(payout, row.request())))
                         .toList();
+                if (!matchesAnyAmount && matchingChains.stream().anyMatch(CancelledRuns::isChainStopped)) {
+                    markStoppedRow(runId, row);
+                }
                 findTooLatePayout(runId, row.request(), requests, matchingChains, chains)
                         // A definite refusal takes precedence over a question about another run.
                         .filter(_ -> relation == Relation.CORRECTED_BY_FILE || !errors.containsKey(row.rowNumber()))

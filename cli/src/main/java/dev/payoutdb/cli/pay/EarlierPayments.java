@@ -274,7 +274,10 @@ final class EarlierPayments {
         return errors;
     }
 
-    /** Makes the row of a new account wait for its unanswered spellings. Only their shards can tell it from a retyped row. */
+    /**
+     * Makes the row of a new account wait for its unanswered spellings. Only their shards can tell it from a retyped row.
+     * Every row waits after a router's failure.
+     */
     private static void addSpellingErrors(
             List<PayrollRow> rows,
             Map<String, List<String>> histories,
@@ -282,10 +285,26 @@ final class EarlierPayments {
             Map<Long, Problem> errors) {
         for (PayrollRow row : rows) {
             if (!requireNonNull(histories.get(row.request().accountId())).isEmpty()) {
-                spellingErrors.remove(row.rowNumber());
+                spellingErrors.computeIfPresent(row.rowNumber(), (_, error) -> isRouterFailure(error) ? error : null);
             }
         }
         spellingErrors.forEach(errors::putIfAbsent);
+    }
+
+    private static boolean isRouterFailure(Problem error) {
+        return error.isUnanswered() || ROUTER_REFUSAL_CODES.contains(error.code());
+    }
+
+    /** Keeps the first error of {@code row}, except that a shard's error must not hide a router's failure. */
+    private static void addLookupError(Map<Long, Problem> errors, PayrollRow row, Problem error) {
+        errors.merge(
+                row.rowNumber(),
+                error,
+                (first, _) -> isRouterFailure(error)
+                                && !isRouterFailure(first)
+                                && !first.code().equals(INVALID_ROW_CODE)
+                        ? error
+                        : first);
     }
 
     /** Removes the error of each row that has a payout, because its submission is a replay. */
@@ -376,9 +395,7 @@ final class EarlierPayments {
         } catch (PayoutdbException error) {
             errors.add(error.getProblem());
         }
-        return errors.stream()
-                .filter(error -> error.isUnanswered() || ROUTER_REFUSAL_CODES.contains(error.code()))
-                .findFirst();
+        return errors.stream().filter(EarlierPayments::isRouterFailure).findFirst();
     }
 
     /**
@@ -396,22 +413,24 @@ final class EarlierPayments {
         }
         // A declared correction always waits for an unanswered spelling.
         Map<Long, Problem> lookupErrors = isDeclaredCorrection ? errors : spellingErrors;
-        List<AccountIdIndex> tooLateAccounts;
+        List<CancelledRuns.TooLateAccounts> tooLateAccounts;
         try {
             tooLateAccounts = cancelledRuns.readTooLateAccounts(
-                    client, error -> rows.forEach(row -> lookupErrors.putIfAbsent(row.rowNumber(), error)));
+                    client, rows, (row, error) -> errors.putIfAbsent(row.rowNumber(), error));
         } catch (PayoutdbException error) {
             rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error.getProblem()));
             return;
         }
+        Set<String> tooLateAccountIds = new HashSet<>();
         Map<String, List<PayrollRow>> rowsBySpelling = new HashMap<>();
         for (PayrollRow row : rows) {
             String accountId = row.request().accountId();
-            Set<String> spellings = guessAccountSpellings(
-                    row,
-                    List.of()
-                            .equals(requireNonNull(keysByAccount.get(accountId)).idempotencyKeys()));
-            tooLateAccounts.forEach(index -> spellings.addAll(index.findSpellings(accountId)));
+            boolean isNewAccount = List.of()
+                    .equals(requireNonNull(keysByAccount.get(accountId)).idempotencyKeys());
+            Set<String> spellings = new HashSet<>();
+            tooLateAccounts.forEach(accounts -> spellings.addAll(accounts.findAccountIds(row.request(), isNewAccount)));
+            tooLateAccountIds.addAll(spellings);
+            spellings.addAll(guessAccountSpellings(row, isNewAccount));
             spellings.remove(accountId);
             spellings.forEach(spelling -> rowsBySpelling
                     .computeIfAbsent(spelling, _ -> new ArrayList<>())
@@ -428,7 +447,8 @@ final class EarlierPayments {
                 keysBySpelling.put(spelling, keys);
             } else if (!PayoutLookup.isAbsence(error)) {
                 requireNonNull(rowsBySpelling.get(spelling))
-                        .forEach(row -> lookupErrors.putIfAbsent(row.rowNumber(), error));
+                        .forEach(row -> addLookupError(
+                                tooLateAccountIds.contains(spelling) ? errors : lookupErrors, row, error));
             }
         }
         rowsBySpelling.keySet().retainAll(keysBySpelling.keySet());
@@ -458,7 +478,7 @@ final class EarlierPayments {
         return Math.min(length + 2 * accountRows.size(), Listing.MAX_PAGE_SIZE);
     }
 
-    private static List<AccountKeys> lookUpAccountKeys(PayoutdbClient client, List<String> accountIds, int limit) {
+    static List<AccountKeys> lookUpAccountKeys(PayoutdbClient client, List<String> accountIds, int limit) {
         try {
             return client.openSession().withMaxStaleness(Duration.ZERO).lookUpAccountKeys(accountIds, limit);
         } catch (PayoutdbException error) {
@@ -576,8 +596,8 @@ final class EarlierPayments {
             Candidate candidate = candidates.get(index);
             Problem error = results.get(index).error();
             if (error != null && !PayoutLookup.isAbsence(error)) {
-                (candidate.isRequired() || hasRefusedRow ? errors : spellingErrors)
-                        .putIfAbsent(candidate.row().rowNumber(), error);
+                addLookupError(
+                        candidate.isRequired() || hasRefusedRow ? errors : spellingErrors, candidate.row(), error);
             }
         }
     }

@@ -114,16 +114,33 @@ final class IdentifierSpelling {
                 || (asciiForm.equals(other.asciiForm) && isTranscoded(other));
     }
 
-    /** Returns the keys for an index. Confusable identifiers share one, except dates and transcoded text without a digit. */
+    /** Returns the keys for an index. Confusable identifiers share one, except dates and transcoded text. */
     Set<String> listNormalizedForms() {
         Set<String> forms = new HashSet<>(canonicalForms);
         forms.addAll(roundedForms);
-        forms.add(PUNCTUATION.removeFrom(text).toLowerCase(Locale.ROOT));
-        // Without a digit, all identifiers of a non-Latin script would share this form.
-        if (!nonAsciiText.isEmpty() && CharMatcher.inRange('0', '9').matchesAnyOf(asciiForm)) {
-            forms.add(asciiForm);
+        forms.add(getJoinedForm());
+        return forms;
+    }
+
+    /** Returns the index keys of dates and transcoded text. Any number of distinct identifiers may share one. */
+    Set<String> listPartialForms() {
+        Set<String> forms = new HashSet<>();
+        if (!nonAsciiText.isEmpty() || LOST_CHARACTERS.matchesAnyOf(text)) {
+            forms.add("?" + asciiForm);
+        }
+        // A date may lack one of its three parts.
+        List<Integer> parts = dateParts.stream().sorted().toList();
+        for (int index = 0; index < parts.size(); index++) {
+            for (int laterPart : parts.subList(index + 1, parts.size())) {
+                forms.add(parts.get(index) + "/" + laterPart);
+            }
         }
         return forms;
+    }
+
+    /** Returns the text without punctuation, and without the leading zeros that the resulting number would lose. */
+    private String getJoinedForm() {
+        return CharMatcher.is('0').trimLeadingFrom(PUNCTUATION.removeFrom(text)).toLowerCase(Locale.ROOT);
     }
 
     /** The order of day and month is unknown, so two dates of one format are distinct, and others are compared as multisets. */
@@ -155,7 +172,7 @@ final class IdentifierSpelling {
     /** Returns whether this is {@code other} without its punctuation. The canonical form keeps numbers apart, as in 1-11 and 11-1. */
     private boolean joinsNumbersOf(IdentifierSpelling other) {
         return text.length() < other.text.length()
-                && PUNCTUATION.removeFrom(text).equalsIgnoreCase(PUNCTUATION.removeFrom(other.text))
+                && getJoinedForm().equals(other.getJoinedForm())
                 && !SEPARATED_NUMBERS.matcher(text).find();
     }
 
@@ -166,6 +183,10 @@ final class IdentifierSpelling {
                         .replace("ä", "ae")
                         .replace("ö", "oe")
                         .replace("ü", "ue")
+                        .replace("ø", "oe")
+                        .replace("å", "aa")
+                        .replace("æ", "ae")
+                        .replace("œ", "oe")
                         .replace("ß", "ss");
     }
 
@@ -192,7 +213,12 @@ final class IdentifierSpelling {
         String letters = DECORATION
                 .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
                 .replaceAll("")
-                .toLowerCase(Locale.ROOT);
+                .toLowerCase(Locale.ROOT)
+                // NFKD does not decompose these letters.
+                .replace('ı', 'i')
+                .replace('ø', 'o')
+                .replace('ł', 'l')
+                .replace('đ', 'd');
         String numbers = LEADING_ZEROS
                 .matcher(ZERO_FRACTION.matcher(letters).replaceAll(""))
                 .replaceAll("");

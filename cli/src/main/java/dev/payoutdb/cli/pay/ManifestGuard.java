@@ -17,8 +17,8 @@ final class ManifestGuard {
 
     private record ComparedManifest(String payRunId, long version) {}
 
-    /** No later than the last progress that another command can have seen. */
-    private final AtomicLong lastProgressAtNanos = new AtomicLong(System.nanoTime());
+    /** No later than the last progress that another command can have seen. It starts expired, because a rerun's start is no progress. */
+    private final AtomicLong lastProgressAtNanos = new AtomicLong(System.nanoTime() - AddedKeys.IDLE_TIMEOUT.toNanos());
 
     private volatile @Nullable ComparedManifest comparedManifest;
 
