@@ -19,6 +19,6 @@ The same run then kept 20 wages `pending`, 12 after a partial deposit, and paid 
 **Still open.** One or two unfunded payouts get the same replies as bad ones, and become `uncertain`. So do more, if newer payouts use up a deposit and fewer than three of those are rejected.
 Telling them apart needs a declaration of the bank's error codes.
 
-**Cost.** Three or more bad payouts stay `pending` until the bank pays a request that is as large, and keep other bad ones `pending` too. A gateway that remembers a rejection parses the bodies of each answered request.
+**Cost.** Three or more bad payouts stay `pending` until the bank pays a request that is as large, and keep other bad ones `pending` too. At first they [raised no alarm](unfunded-payouts-raise-no-alarm.md). A gateway that remembers a rejection parses the bodies of each answered request.
 
 **Tests.** `BankBehaviorTest.keepsUnfundedPayoutsPendingWhileTheBankAcceptsSmallerOnes` and `keepsUnfundedPayoutsPendingAfterDepositsThatCoverOnlySome`. `keepsASingleUnfundedPayoutPending` is expected to fail.

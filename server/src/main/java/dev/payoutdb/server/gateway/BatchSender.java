@@ -163,7 +163,20 @@ final class BatchSender {
                 : Optional.empty();
     }
 
-    private long getMaxResendDelayMs() {
+    List<String> listUnfundedKeys(long nowMs) {
+        return fundsShortage.listUnfundedKeys(nowMs);
+    }
+
+    String getLastRejectionReason() {
+        return lastRejectionReason;
+    }
+
+    /** Returns how long a rejected payout is remembered. A failover doubles the wait for a resend. */
+    long getRejectionRetentionMs() {
+        return 2 * getMaxResendDelayMs();
+    }
+
+    long getMaxResendDelayMs() {
         long lagBoundMs = provider.findReceiptLagBoundMs().orElse(environment.getSetting(Setting.RECEIPT_LAG_BOUND_MS));
         return Math.max(lagBoundMs, getLookupDelayMs()) + REJECTION_REPORT_MS;
     }
@@ -383,11 +396,10 @@ final class BatchSender {
                 .setSharesRequest(request.members().size() > 1);
         provider.findReceiptLagBoundMs().ifPresent(refusal::setStatedLagBoundMs);
         if (concernsContent && request.admission().payoutCount() == 1) {
-            // A failover doubles the wait for a resend.
             refusal.setMayLackFunds(fundsShortage.recordSoleRejection(
                     request.members().getFirst().bodies().getFirst(),
                     environment.loop().monotonicMillis(),
-                    2 * getMaxResendDelayMs()));
+                    getRejectionRetentionMs()));
         }
         for (Batch batch : request.members()) {
             countPayouts("abandoned_" + reason, batch.getPayoutCount());

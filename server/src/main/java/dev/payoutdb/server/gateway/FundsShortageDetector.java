@@ -52,7 +52,16 @@ final class FundsShortageDetector {
         if (entriesByKey.size() > MAX_ENTRIES) {
             entriesByKey.pollFirstEntry();
         }
-        return entriesByKey.values().stream().filter(entry -> !entry.wasFunded).count() >= MIN_UNFUNDED_PAYOUTS;
+        return !listUnfundedKeys(nowMs).isEmpty();
+    }
+
+    /** Returns the keys of the rejected payouts for which the funds may be lacking, or none if they are too few. */
+    List<String> listUnfundedKeys(long nowMs) {
+        List<String> keys = entriesByKey.entrySet().stream()
+                .filter(entry -> !entry.getValue().wasFunded && entry.getValue().expiresAtMs > nowMs)
+                .map(Map.Entry::getKey)
+                .toList();
+        return keys.size() >= MIN_UNFUNDED_PAYOUTS ? keys : List.of();
     }
 
     /** Records that the provider has answered the request of {@code bodies} with {@code receipts}. */

@@ -2,13 +2,17 @@ package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Tells operators why one gateway sends little or nothing to one provider. */
 final class ProviderConditions {
     private static final String SUBJECT = "bank";
     /** Shorter interruptions are ordinary, such as a reconnection. */
     private static final long REPORT_DELAY_MS = 5_000;
+
+    private static final int MAX_REPORTED_KEYS = 3;
 
     private final String gatewayName;
     private final BankProvider provider;
@@ -35,15 +39,7 @@ final class ProviderConditions {
     /** Adds the conditions. Those that stop payments get {@code stopSeverity}. */
     void reportConditions(Conditions.Sink sink, Severity stopSeverity) {
         describeFailure()
-                .ifPresent(
-                        message -> sink.add(
-                                "bank_circuit_open",
-                                stopSeverity,
-                                SUBJECT,
-                                message,
-                                sender.getBreaker().isFailing()
-                                        ? "Ask the bank about the error. Sending resumes by itself."
-                                        : "Ask the bank about the error. Sending resumes by itself once its cause, such as a lack of funds, ends. If the error is in the payouts, they stay pending: pause the outbox for the lag bound, cancel them, and resume."));
+                .ifPresent(message -> sink.add("bank_circuit_open", stopSeverity, SUBJECT, message, describeRemedy()));
         if (limiter.getThrottledDurationMs() >= REPORT_DELAY_MS) {
             sink.add(
                     "bank_throttling",
@@ -70,7 +66,29 @@ final class ProviderConditions {
                 : sender.findPersistentRejection(nowMs)
                         .map(reason ->
                                 "It rejects every submission of %s, so rejected payouts are sent again slowly. The last error: %s"
-                                        .formatted(gatewayName, reason));
+                                        .formatted(gatewayName, reason))
+                        .or(this::describeUnfundedPayouts);
+    }
+
+    /** Their rejections are not counted, so they never raise {@code uncertain_payouts}. */
+    private Optional<String> describeUnfundedPayouts() {
+        List<String> keys = sender.listUnfundedKeys(nowMs);
+        if (keys.isEmpty()) {
+            return Optional.empty();
+        }
+        String reportedKeys = keys.stream().sorted().limit(MAX_REPORTED_KEYS).collect(Collectors.joining(", "));
+        return Optional.of(
+                "It has rejected %d or more payouts of %s, such as %s, and has since paid no amount as large. The last error: %s"
+                        .formatted(keys.size(), gatewayName, reportedKeys, sender.getLastRejectionReason()));
+    }
+
+    private String describeRemedy() {
+        return sender.getBreaker().isFailing()
+                ? "Ask the bank about the error. Sending resumes by itself."
+                : "Ask the bank about the error. Sending resumes by itself once its cause, such as a lack of funds, ends. If the error is in the payouts, they stay pending, and the gateway logs their keys: pause the outbox for %d s, cancel them, and resume. This condition then ends within %d min."
+                        .formatted(
+                                Math.ceilDiv(sender.getMaxResendDelayMs(), 1_000),
+                                Math.ceilDiv(sender.getRejectionRetentionMs(), 60_000));
     }
 
     void reportSlowRequests(Conditions.Sink sink) {

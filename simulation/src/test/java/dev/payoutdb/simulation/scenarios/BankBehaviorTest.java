@@ -2,9 +2,11 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -204,6 +206,46 @@ class BankBehaviorTest extends Scenario {
         cluster.runFor(60_000);
 
         assertPendingUntilFunded(keys, 6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, false", "1000, true", "300000, false", "300000, true"})
+    void alarmsUntilRejectedPayoutsArePaidOrCancelled(long lagBoundMs, boolean cancelsPayouts) {
+        start(2, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs));
+        List<String> keys = writeWageBacklog(3, 1);
+        keys.forEach(bank::rejectPayout);
+        long resendDelayMs = lagBoundMs + 20_000;
+        cluster.runFor(resendDelayMs);
+
+        for (int index = 0; index < 12; index++) {
+            awaitState(writeAmount(0, 1), PayoutState.PAID);
+            assertThat(listBankAlarms())
+                    .anySatisfy(message -> assertThat(message).contains(keys));
+            cluster.runFor(resendDelayMs / 4);
+        }
+
+        if (cancelsPayouts) {
+            operator.setOutboxPaused(0, true);
+            cluster.runFor(resendDelayMs);
+            keys.forEach(key -> operator.cancelPayout(0, key));
+            keys.forEach(key -> awaitState(key, PayoutState.CANCELLED));
+            operator.setOutboxPaused(0, false);
+            cluster.runFor(lagBoundMs + 60_000);
+        } else {
+            bank.acceptAllPayouts();
+            cluster.runFor(resendDelayMs);
+            awaitReceipts(keys);
+        }
+        assertThat(listBankAlarms()).isEmpty();
+    }
+
+    private List<String> listBankAlarms() {
+        return cluster.getMachines().stream()
+                .flatMap(machine -> machine.listConditions().stream())
+                .filter(condition ->
+                        condition.getCode().equals("bank_circuit_open") && condition.getSeverity() == Severity.CRITICAL)
+                .map(Condition::getMessage)
+                .toList();
     }
 
     @Test
