@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** Runs a payroll while a new cluster waits for the bank's lag bound. */
 class PayDuringFirstReadIT extends AbstractCommandTest {
-    @Test
-    void waitsForTheFirstReadAndPrintsTheCause() throws Exception {
+    /** Returns a {@code pay} of the run january that waits for the first read. */
+    private CompletableFuture<CommandRun> startWaitingRun() throws Exception {
         startCluster(
                 createOptions()
                         .putSetting(Setting.ASSUME_UNUSED_BANK, 0)
@@ -33,9 +33,33 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
         assertThat(runCommand(ExitCodes.UNAVAILABLE, "pay", file, "--pay-run", "january", "--retry-timeout", "10")
                         .errorOutput())
                 .contains(Ledger.FIRST_READ_CAUSE);
+        return run;
+    }
+
+    private void endFirstRead() throws Exception {
         cluster.createProviderApi()
                 .put("/v1/settings", Map.of("visibility_delay_ms", 0))
                 .requireSuccess();
+    }
+
+    @Test
+    void namesTheOptionThatCancelsAWaitingRun() throws Exception {
+        CompletableFuture<CommandRun> run = startWaitingRun();
+
+        assertThat(runCommand(ExitCodes.NOT_FOUND, "pay-run", "cancel", "january", "--reason=wrong file", "--yes")
+                        .errorOutput())
+                .contains("waiting to submit", "--allow-unknown");
+        runCommand(0, "pay-run", "cancel", "january", "--reason=wrong file", "--yes", "--allow-unknown");
+        endFirstRead();
+
+        assertThat(run.join().expectExit(ExitCodes.ATTENTION).errorOutput()).contains("cancelled, key january:w7");
+    }
+
+    @Test
+    void waitsForTheFirstReadAndPrintsTheCause() throws Exception {
+        CompletableFuture<CommandRun> run = startWaitingRun();
+
+        endFirstRead();
 
         assertThat(run.join().expectExit(0).errorOutput()).contains("Waiting. " + Ledger.FIRST_READ_CAUSE);
     }

@@ -129,7 +129,7 @@ public final class PayRunEndpoints {
                                         .orElseGet(
                                                 () -> new Problem(
                                                         ProblemCode.NOT_FOUND,
-                                                        "No payout or manifest has this pay_run_id, so nothing was cancelled. If a restore or a forced failover lost the run, cancel it with allow_unknown."))));
+                                                        "No payout or manifest has this pay_run_id, so nothing was cancelled. If a client is still waiting to submit the run, or a restore or a forced failover lost it, cancel it with allow_unknown (--allow-unknown)."))));
         return known.future();
     }
 }
