@@ -51,21 +51,30 @@ final class ReceiptLogPage {
     ReceiptLogPage(
             ShardMap shardMap, ReceiptLogCursor start, List<Receipt> receipts, String resumeCursor, boolean isLast) {
         this.start = start;
-        encoded =
-                new byte[receipts.stream().mapToInt(Receipt::getSerializedSize).sum()];
+        long keylessOrdinal = start.getProviderKeylessCount();
+        List<Receipt> numberedReceipts = new ArrayList<>(receipts.size());
+        for (Receipt receipt : receipts) {
+            boolean isKeyless = receipt.getIdempotencyKey().isEmpty()
+                    && receipt.getReturnedReceiptId().isEmpty();
+            keylessOrdinal += isKeyless ? 1 : 0;
+            numberedReceipts.add(
+                    isKeyless && receipt.getReceiptId().isEmpty()
+                            ? receipt.toBuilder()
+                                    .setKeylessOrdinal(keylessOrdinal)
+                                    .build()
+                            : receipt);
+        }
+        keylessCount = keylessOrdinal;
+        encoded = new byte
+                [numberedReceipts.stream().mapToInt(Receipt::getSerializedSize).sum()];
         CodedOutputStream output = CodedOutputStream.newInstance(encoded);
         this.receipts = new ArrayList<>(receipts.size());
-        for (Receipt receipt : receipts) {
+        for (Receipt receipt : numberedReceipts) {
             this.receipts.add(writeReceipt(shardMap, receipt, output));
         }
         boolean repeatsCursor = resumeCursor.equals(start.getProviderCursor());
         long endOffset = start.getProviderOffset() + receipts.size();
         last = isLast || repeatsCursor;
-        keylessCount = start.getProviderKeylessCount()
-                + receipts.stream()
-                        .filter(receipt -> receipt.getIdempotencyKey().isEmpty()
-                                && receipt.getReturnedReceiptId().isEmpty())
-                        .count();
         end = ReceiptLogCursor.newBuilder()
                 .setProviderCursor(resumeCursor)
                 .setProviderOffset(repeatsCursor ? start.getProviderOffset() : endOffset)

@@ -204,6 +204,35 @@ class LogCoverageTest extends ForcedScenario {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 5 * LAG_MS})
+    void reportsEachEntryWithoutAKeyOrAnIdOnce(long delayMs) {
+        start(SEED, createConfig());
+        addKeylessEntries(1, false);
+        cluster.runFor(2 * OBSERVATION_MS + delayMs);
+        assertThat(countUnacceptedFindings()).isOne();
+        operator.acceptReceipts(0, 1);
+
+        addKeylessEntries(20, false);
+        cluster.runFor(2 * OBSERVATION_MS + delayMs);
+        assertThat(countUnacceptedFindings()).isEqualTo(20);
+        operator.acceptReceipts(0, 21);
+        cluster.runFor(1_000);
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(3 * LAG_MS);
+        assertThat(countUnacceptedFindings()).isZero();
+    }
+
+    private long countUnacceptedFindings() {
+        return cluster.getPrimary(0)
+                .getNode()
+                .getState()
+                .getUnexplainedReceipts()
+                .countUnaccepted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5 * LAG_MS})
     void startsARestoreForAFurtherEntryWithoutAKeyOrAnId(long delayMs) {
         start(SEED, createConfig());
         addKeylessEntries(5, false);

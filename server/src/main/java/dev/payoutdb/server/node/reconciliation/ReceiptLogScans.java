@@ -273,7 +273,13 @@ final class ReceiptLogScans {
                 unrecognizedEntry = Optional.of(receipt);
             }
             if (shardMap.getClaimShard(key) == context.shard()) {
-                addNotice(key.isEmpty() ? context.shard() : claimKey(key, NO_ACCOUNT, receipt), receipt);
+                addNotice(
+                        key.isEmpty() ? context.shard() : claimKey(key, NO_ACCOUNT, receipt),
+                        receipt.getKeylessOrdinal() == 0
+                                ? receipt
+                                : receipt.toBuilder()
+                                        .setKeylessProvider(provider)
+                                        .build());
             }
         }
 

@@ -219,10 +219,14 @@ public final class UnexplainedReceipts {
         return row == null ? UnexplainedReceiptRow.getDefaultInstance() : row;
     }
 
-    /** A receipt without a key is stored under its ID, behind a character that no idempotency key has. */
+    /** A receipt without a key is stored under its ID or its ordinal, behind a character that no idempotency key has. */
     private static String getRowKey(UnexplainedReceipt finding) {
-        return finding.getIdempotencyKey().isEmpty()
-                ? "\0" + finding.getReceipt().getReceiptId()
-                : finding.getIdempotencyKey();
+        if (!finding.getIdempotencyKey().isEmpty()) {
+            return finding.getIdempotencyKey();
+        }
+        Receipt receipt = finding.getReceipt();
+        return receipt.getKeylessOrdinal() == 0
+                ? "\0" + receipt.getReceiptId()
+                : "\0" + receipt.getKeylessProvider() + "\0" + receipt.getKeylessOrdinal();
     }
 }
