@@ -100,7 +100,7 @@ public final class CommitLog implements StateListener {
                                             .filter(quorum::awaitsDiskSpace)
                                             .map(WitnessLink::getName)
                                             .toList())),
-                    "Restore the lagging region, add disk space, or declare the region lost: payoutdb site declare-lost");
+                    "Start the shard's stopped nodes. Restore the lagging region, add disk space, or declare the region lost: payoutdb site declare-lost");
         }
     }
 
