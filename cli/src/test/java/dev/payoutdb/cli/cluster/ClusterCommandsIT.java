@@ -136,6 +136,8 @@ class ClusterCommandsIT {
             }
         }
         assertThat(children).isNotEmpty();
+        // The command outlives its children, and could write into the directory during its deletion.
+        await().atMost(TIMEOUT).until(() -> !command.isAlive());
         // A process that has exited has no command, also while it is a zombie.
         await().atMost(TIMEOUT)
                 .until(() -> children.stream()
