@@ -148,6 +148,61 @@ class CorrectedFileIT extends AbstractCommandTest {
         runCommand(0, "pay", path.toString(), "--corrects=a");
     }
 
+    @Test
+    void refusesTooLateWorkerUnderAnyAccountId() throws IOException {
+        startCluster(createOptions().setShardCount(2), "east");
+        cancelRunOfPayees();
+        assertAll(Stream.of(
+                        "fixed-a,e1,10001111,Ann Lee,9.50:wrong-1",
+                        "fixed-b,e4,10001111,Ann Lee,9.50:wrong-1",
+                        "fixed-c,e5,10001111,\"LEE, Ann\",9.75:wrong-1",
+                        "fixed-d,new-d,10001111,Ann Lee,9.75:wrong-1",
+                        "fixed-e,new-e,10001111,A. Lee,9.50:wrong-1",
+                        "fixed-f,new-f,10002222,Bob Ray,7.00:wrong-[23]")
+                .map(testCase -> () -> {
+                    String[] rowAndKey = testCase.split(":", 2);
+                    assertThat(runCommand(5, "pay", writePayees(rowAndKey[0] + "\n"), "--corrects=a")
+                                    .errorOutput())
+                            .containsPattern("what the key " + rowAndKey[1] + " has paid");
+                }));
+        String path = writePayees("""
+                fixed-4,e5,10004444,Cy Lee,9.50
+                fixed-5,e4,10005555,Ann Lee,9.75
+                fixed-6,new,10001111,Di Fox,9.50
+                """);
+        assertThat(runCommand(0, "pay", path, "--corrects=a").output()).contains("3 new");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With another account ID and other bank numbers, the row equals that of a new worker",
+            withExceptions = AssertionError.class)
+    void refusesTooLateWorkerWithOtherAccountIdAndBankNumbers() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRunOfPayees();
+        runCommand(5, "pay", writePayees("fixed,new,10009999,Bob Ray,7.00\n"), "--corrects=a");
+    }
+
+    private void cancelRunOfPayees() throws IOException {
+        String paidRows = """
+                wrong-1,e1,10001111,Ann Lee,9.50
+                wrong-2,e2,10002222,Bob Ray,7.00
+                wrong-3,e3,10002222,Bob Ray,7.00
+                """;
+        runCommand(0, "pay", writePayees(paidRows), "--pay-run=a", "--wait");
+        runCommand(4, "pay-run", "cancel", "a", "--reason=test", "--yes");
+        String stoppedRows = "wrong-4,e4,10004444,Cy Lee,9.50\nwrong-5,e5,10005555,Ann Lee,9.50\n";
+        runCommand(4, "pay", writePayees(paidRows + stoppedRows), "--pay-run=a", "--add-rows");
+    }
+
+    private String writePayees(String rows) throws IOException {
+        return Files.writeString(
+                        directory.resolve("payees.csv"),
+                        "idempotency_key,account_id,account_number,holder_name,amount,currency,routing_number\n"
+                                + rows.replace("\n", ",USD,011000015\n"))
+                .toString();
+    }
+
     private void checkDeclaredFileWithUncommonSpellings() throws IOException {
         cancelRun("a", "wrong-a1,aB_0417,9.50\n", "wrong-a2,aB_0418,9.50\n");
         for (String accountId : List.of("AB_0417", "ab-417", "Ab417")) {

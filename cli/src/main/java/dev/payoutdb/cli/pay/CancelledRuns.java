@@ -66,11 +66,9 @@ final class CancelledRuns {
             List<Integer> skippedShards,
             long expiresAtNanos) {
         /** Returns the accounts that may belong to the worker of {@code request}, by their ID or their destination. */
-        Set<String> findAccountIds(PayoutRequest request, boolean isNewAccount) {
+        Set<String> findAccountIds(PayoutRequest request) {
             Set<String> matches = new HashSet<>(index.findSpellings(request.accountId()));
-            payees.findOtherAccountId(request, isNewAccount)
-                    .filter(accountIds::contains)
-                    .ifPresent(matches::add);
+            matches.addAll(Sets.intersection(payees.findOtherAccountIds(request), accountIds));
             return matches;
         }
 
@@ -309,6 +307,9 @@ final class CancelledRuns {
                 List<Payout> respelledHistory = listAccountIds(accountId, rows).stream()
                         .skip(1)
                         .flatMap(spelling -> requireNonNull(histories.get(spelling)).stream())
+                        // A row may have taken the ID of another worker, whose stopped wage does not account for it.
+                        .filter(payout -> !isStopped(payout)
+                                || rows.stream().anyMatch(row -> PayeeIndex.hasSameBankNumbers(row.request(), payout)))
                         .toList();
                 try {
                     List<String> cancelledRunKeys =
@@ -417,7 +418,7 @@ final class CancelledRuns {
         return isRelated;
     }
 
-    /** Drops each row that spells the account ID of {@code history} differently, has payouts under its own spelling, and has another holder. */
+    /** Drops each row that spells the account ID of {@code history} differently, has payouts under its own spelling, and has another holder and other bank numbers. */
     private static List<PayrollRow> selectRowsOfWorker(
             List<PayrollRow> rows, List<Payout> history, Map<String, AccountKeys> keysByAccount) {
         return rows.stream()
@@ -428,7 +429,8 @@ final class CancelledRuns {
                         || history.stream()
                                 .anyMatch(payout ->
                                         payout.accountId().equals(row.request().accountId())
-                                                || EarlierPayments.hasSameHolder(row.request(), payout)))
+                                                || EarlierPayments.hasSameHolder(row.request(), payout)
+                                                || PayeeIndex.hasSameBankNumbers(row.request(), payout)))
                 .toList();
     }
 

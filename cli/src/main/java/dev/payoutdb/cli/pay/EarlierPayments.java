@@ -428,7 +428,7 @@ final class EarlierPayments {
             boolean isNewAccount = List.of()
                     .equals(requireNonNull(keysByAccount.get(accountId)).idempotencyKeys());
             Set<String> spellings = new HashSet<>();
-            tooLateAccounts.forEach(accounts -> spellings.addAll(accounts.findAccountIds(row.request(), isNewAccount)));
+            tooLateAccounts.forEach(accounts -> spellings.addAll(accounts.findAccountIds(row.request())));
             tooLateAccountIds.addAll(spellings);
             spellings.addAll(guessAccountSpellings(row, isNewAccount));
             spellings.remove(accountId);

@@ -1,23 +1,26 @@
 package dev.payoutdb.cli.pay;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Ints;
 import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a worker of one pay run by the destination, whatever the account ID. Many workers of a large run share a bank and the visible
- * digits, so a match also needs fields that no other account of the run has. It is thread-safe once all payouts are added.
+ * digits, so a match also needs the holder, or the amount and a part of the holder. It is thread-safe once all payouts are added.
  */
 final class PayeeIndex {
     /** The API masks the rest of an account number. */
@@ -25,81 +28,99 @@ final class PayeeIndex {
 
     private static final String MASKED_DIGITS = "*".repeat(VISIBLE_CHARACTER_COUNT);
 
-    /** The value for a key that several accounts share. It matches no request. */
-    private static final Payee AMBIGUOUS = new Payee("", new Destination("", "", ""), 0, "");
+    /** Fields that more accounts share identify none of them, and comparing each row with them all takes quadratic time. */
+    private static final int MAX_MATCH_COUNT = 8;
 
-    /** It has hashes in place of the fields, because a run may have millions of payouts. */
-    private static final class Payee {
-        final String accountId;
-        final long bankNumbersHash;
-        final long holderHash;
-        final long amountHash;
-        final int[] holderWordHashes;
+    /** With this many payouts of one bank, amount and word, 1% of the other workers who share the three also share the visible digits. */
+    private static final int MAX_WORD_PAYOUT_COUNT = 100;
 
-        Payee(String accountId, Destination destination, long amountMinor, String currency) {
-            this.accountId = accountId;
-            List<String> words = listHolderWords(destination);
-            bankNumbersHash = hashFields(
-                    IdentifierSpelling.canonicalize(destination.routingNumber()), getVisibleDigits(destination));
-            holderHash = hashFields(words);
-            amountHash = hashFields(amountMinor, currency);
-            holderWordHashes = words.stream()
-                    .filter(word -> word.length() > 1)
-                    .mapToInt(String::hashCode)
-                    .toArray();
+    /** The fields of a payout. The index stores only their hashes, because a run may have millions of payouts. */
+    private record Payee(String routingNumber, String digits, List<String> words, long amountMinor, String currency) {
+        Payee(Destination destination, long amountMinor, String currency) {
+            this(
+                    IdentifierSpelling.canonicalize(destination.routingNumber()),
+                    getVisibleDigits(destination),
+                    listHolderWords(destination),
+                    amountMinor,
+                    currency);
         }
 
         long hashWage() {
-            return hashFields(bankNumbersHash, holderHash, amountHash);
+            return hashFields(routingNumber, digits, words, amountMinor, currency);
         }
 
-        boolean sharesHolderWord(Payee other) {
-            return Arrays.stream(holderWordHashes).anyMatch(hash -> Ints.contains(other.holderWordHashes, hash));
+        long hashHolder() {
+            return hashFields(routingNumber, digits, words);
+        }
+
+        /** Returns a hash of the bank and the amount with each word of the holder, except initials. */
+        LongStream hashWords() {
+            return words.stream()
+                    .filter(word -> word.length() > 1)
+                    .mapToLong(word -> hashFields(routingNumber, word, amountMinor, currency));
+        }
+
+        long hashWithDigits(long wordHash) {
+            return hashFields(wordHash, digits);
         }
     }
 
     private final Set<String> accountIds = new ObjectOpenHashSet<>();
-    private final Long2ObjectMap<Payee> payeesByWage = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<Payee> payeesByHolder = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<Payee> payeesByAmount = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Set<String>> accountIdsByHash = new Long2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap payoutCountsByWordHash = new Long2IntOpenHashMap();
 
     /** Call it for stopped payouts too, so that their workers are not taken for others. */
     void addPayout(String accountId, @Nullable Destination destination, long amountMinor, String currency) {
         accountIds.add(accountId);
         if (destination != null) {
-            Payee payee = new Payee(accountId, destination, amountMinor, currency);
-            addPayee(payeesByWage, payee.hashWage(), payee);
-            addPayee(payeesByHolder, payee.holderHash, payee);
-            addPayee(payeesByAmount, payee.amountHash, payee);
+            Payee payee = new Payee(destination, amountMinor, currency);
+            Set<String> singleton = Set.of(accountId);
+            addAccountIds(payee.hashWage(), singleton);
+            addAccountIds(payee.hashHolder(), singleton);
+            payee.hashWords().forEach(wordHash -> {
+                payoutCountsByWordHash.addTo(wordHash, 1);
+                addAccountIds(payee.hashWithDigits(wordHash), singleton);
+            });
         }
     }
 
-    private static void addPayee(Long2ObjectMap<Payee> payees, long hash, Payee payee) {
-        payees.put(hash, payees.getOrDefault(hash, payee).accountId.equals(payee.accountId) ? payee : AMBIGUOUS);
+    private void addAccountIds(long hash, Set<String> addedIds) {
+        accountIdsByHash.merge(
+                hash,
+                addedIds,
+                (ids, added) -> ids.size() > MAX_MATCH_COUNT ? ids : Set.copyOf(Sets.union(ids, added)));
     }
 
     Set<String> getAccountIds() {
         return Collections.unmodifiableSet(accountIds);
     }
 
-    /**
-     * Returns the run's ID for the worker of {@code request}, if the run lacks the request's own. Unless {@code isNewAccount}, the
-     * holder and the amount must both be equal.
-     */
-    Optional<String> findOtherAccountId(PayoutRequest request, boolean isNewAccount) {
-        if (accountIds.contains(request.accountId())
-                || getVisibleDigits(request.destination()).equals(MASKED_DIGITS)) {
-            return Optional.empty();
+    /** Returns the run's IDs that match the destination of {@code request} best, unless the request's own ID is among them. */
+    Set<String> findOtherAccountIds(PayoutRequest request) {
+        Payee payee = new Payee(request.destination(), request.amountMinor(), request.currency());
+        if (payee.digits().equals(MASKED_DIGITS)) {
+            return Set.of();
         }
-        Payee payee = new Payee(request.accountId(), request.destination(), request.amountMinor(), request.currency());
-        Optional<Payee> match = Optional.ofNullable(payeesByWage.get(payee.hashWage()));
-        if (isNewAccount) {
-            match = match.or(() -> Optional.ofNullable(payeesByHolder.get(payee.holderHash)))
-                    .or(() -> Optional.ofNullable(payeesByAmount.get(payee.amountHash))
-                            .filter(payee::sharesHolderWord));
+        Set<String> matches = accountIdsByHash.getOrDefault(
+                payee.hashWage(), accountIdsByHash.getOrDefault(payee.hashHolder(), Set.of()));
+        if (matches.isEmpty()) {
+            matches = payee.hashWords()
+                    .filter(wordHash -> payoutCountsByWordHash.get(wordHash) <= MAX_WORD_PAYOUT_COUNT)
+                    .mapToObj(wordHash -> accountIdsByHash.getOrDefault(payee.hashWithDigits(wordHash), Set.of()))
+                    .flatMap(Set::stream)
+                    .collect(Collectors.toSet());
         }
-        return match.filter(other -> other.bankNumbersHash == payee.bankNumbersHash)
-                .map(other -> other.accountId);
+        return matches.size() > MAX_MATCH_COUNT || matches.contains(request.accountId()) ? Set.of() : matches;
+    }
+
+    /** Returns whether {@code payout} has the routing number and the visible digits of {@code request}. */
+    static boolean hasSameBankNumbers(PayoutRequest request, Payout payout) {
+        Destination destination = payout.destination();
+        return destination != null
+                && getVisibleDigits(destination).equals(getVisibleDigits(request.destination()))
+                && IdentifierSpelling.canonicalize(destination.routingNumber())
+                        .equals(IdentifierSpelling.canonicalize(
+                                request.destination().routingNumber()));
     }
 
     /** The API shows nothing of a number that has no more than the visible characters. */

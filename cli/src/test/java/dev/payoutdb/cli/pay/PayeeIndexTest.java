@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
-import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,8 +19,8 @@ class PayeeIndexTest {
         }
         for (int worker = 0; worker < 200_000; worker++) {
             PayoutRequest request = new PayoutRequest("key", "new" + worker, 950, "USD", createDestination(worker));
-            assertThat(index.findOtherAccountId(request, true))
-                    .isEqualTo(worker < indexedCount ? Optional.of("old" + worker) : Optional.empty());
+            assertThat(index.findOtherAccountIds(request))
+                    .isEqualTo(worker < indexedCount ? Set.of("old" + worker) : Set.of());
         }
     }
 
