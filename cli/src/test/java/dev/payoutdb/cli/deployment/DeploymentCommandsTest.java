@@ -66,6 +66,27 @@ class DeploymentCommandsTest {
     }
 
     @Test
+    void initRefusesToWriteTheDefaultTokenFileOfARetiredBank() throws IOException {
+        Path tokenFile = Files.writeString(directory.resolve("token"), "retired-token");
+        String[] initArguments = {"init", "--topology", topology, "--bank-token-file", tokenFile.toString()};
+        CommandRun.run(initArguments).expectExit(0);
+        String providerFields = """
+                "https://second.example", "retired": [
+                  {"url": "https://bank.example", "max_payouts_per_request": 1000, "max_requests_per_second": 100}]
+                """;
+        Files.writeString(
+                Path.of(topology),
+                Files.readString(Path.of(topology)).replace("\"https://bank.example\"", providerFields));
+        Files.writeString(tokenFile, "current-token");
+
+        CommandRun run = CommandRun.run(initArguments);
+
+        assertThat(directory.resolve("secrets/processes/gateway-east/bank-token"))
+                .hasContent("retired-token");
+        assertThat(run.expectExit(1).errorOutput()).contains("token_file");
+    }
+
+    @Test
     void revokeListsTheOldCertificateAndIssuesANewOne() throws IOException {
         assertThat(CommandRun.run("revoke", "--topology", topology, "--name", "router-east")
                         .expectExit(1)

@@ -39,6 +39,8 @@ public record ProviderConfig(
         @Nullable String caFile,
         @Nullable String proxyUrl,
         @Nullable String proxyCredentialFile) {
+    public static final String DEFAULT_TOKEN_FILE = "bank-token";
+
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
         this(url, maxPayoutsPerRequest, maxRequestsPerSecond, null);
     }
@@ -81,6 +83,23 @@ public record ProviderConfig(
     public List<ProviderConfig> listWithRetired() {
         return Stream.concat(Stream.of(this), Stream.ofNullable(retired).flatMap(List::stream))
                 .toList();
+    }
+
+    /**
+     * Throws a {@link ConfigurationException} if the default of {@code token_file} would give one bank the credential of
+     * another. It is no rule of the topology file, because a gateway that kept its previous file would still reload the token.
+     */
+    public void checkTokenFiles() {
+        List<ProviderConfig> providers = listWithRetired();
+        List<String> urls = providers.stream()
+                .filter(provider -> provider.tokenFile == null || provider.tokenFile.equals(DEFAULT_TOKEN_FILE))
+                .map(ProviderConfig::url)
+                .toList();
+        if (urls.size() > 1 && providers.stream().anyMatch(provider -> provider.tokenFile == null)) {
+            throw new ConfigurationException(
+                    "provider: The banks %s would all get the credential in %s. Give each its own token_file, or set token_file for all of them if they share a credential."
+                            .formatted(urls, DEFAULT_TOKEN_FILE));
+        }
     }
 
     List<String> listSameBankIds() {

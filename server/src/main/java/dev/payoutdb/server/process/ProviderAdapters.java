@@ -98,10 +98,11 @@ final class ProviderAdapters implements ProviderSource {
     }
 
     private void openAdapters() {
+        ProviderConfig current = context.topologySource().getFile().provider();
+        current.checkTokenFiles();
         Map<String, Adapter> next = new LinkedHashMap<>();
         try {
-            for (ProviderConfig config :
-                    context.topologySource().getFile().provider().listWithRetired()) {
+            for (ProviderConfig config : current.listWithRetired()) {
                 next.put(config.formatId(), openIfChanged(config));
                 lastUsedAtMs.put(config.formatId(), loop.monotonicMillis());
             }

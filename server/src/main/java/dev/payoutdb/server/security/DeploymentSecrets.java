@@ -73,6 +73,9 @@ public final class DeploymentSecrets {
      * @param bankToken replaces the gateways' credential for the current provider; null leaves it as it is
      */
     public static Tokens generate(TopologyFile file, Path directory, @Nullable String bankToken) {
+        if (bankToken != null) {
+            file.provider().checkTokenFiles();
+        }
         try {
             DeploymentSecrets secrets = new DeploymentSecrets(file, directory);
             secrets.recordCoordinatorOrder();

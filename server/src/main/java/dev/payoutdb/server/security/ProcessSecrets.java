@@ -2,6 +2,7 @@ package dev.payoutdb.server.security;
 
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.config.ConfigurationException;
+import dev.payoutdb.server.config.ProviderConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,7 @@ public record ProcessSecrets(Path directory) {
 
     /** Returns the file of the bank credential, which only gateways have. */
     public Path getBankTokenFile() {
-        return directory.resolve("bank-token");
+        return directory.resolve(ProviderConfig.DEFAULT_TOKEN_FILE);
     }
 
     /** Returns the file that a provider's {@code token_file} names, or the default file if that is null. */
