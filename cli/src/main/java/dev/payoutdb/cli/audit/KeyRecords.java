@@ -4,6 +4,7 @@ import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.model.PayoutState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +67,19 @@ final class KeyRecords {
                 .orElse(receipts.getFirst());
     }
 
-    /** Returns the receipt that {@code bankReturn} names, or else the payout's own. Without any, it returns {@code bankReturn}. */
+    /** Returns the receipt that {@code bankReturn} names, preferably of the same bank. Without one, it returns {@code bankReturn}. */
     private AuditRecord selectReturnedReceipt(AuditRecord bankReturn) {
-        return receipts.isEmpty()
-                ? bankReturn
-                : receipts.stream().filter(bankReturn::namesReceipt).findFirst().orElseGet(this::selectOwnReceipt);
+        return receipts.stream()
+                .filter(bankReturn::namesReceipt)
+                .findFirst()
+                .or(() -> findByReturnedId(receipts, bankReturn))
+                .orElse(bankReturn);
+    }
+
+    private static Optional<AuditRecord> findByReturnedId(List<AuditRecord> candidates, AuditRecord bankReturn) {
+        return candidates.stream()
+                .filter(receipt -> receipt.receiptId().equals(bankReturn.returnedReceiptId()))
+                .findFirst();
     }
 
     /** A return that states no amount or currency has that of the payment. */
@@ -157,7 +166,13 @@ final class KeyRecords {
                                     .collect(Collectors.joining("; "))));
         }
         for (AuditRecord bankReturn : returns) {
-            if (!isWholeReturn(bankReturn)) {
+            if (!receipts.isEmpty() && findByReturnedId(arrivals, bankReturn).isEmpty()) {
+                findings.add(new Finding(
+                        Finding.Kind.DIFFERING_RECORD,
+                        key,
+                        "receipt %s returns receipt %s, which the log lacks for this key"
+                                .formatted(bankReturn.receiptId(), bankReturn.returnedReceiptId())));
+            } else if (!isWholeReturn(bankReturn)) {
                 ReturnedAmount amount = getReturnedAmount(bankReturn);
                 findings.add(new Finding(
                         Finding.Kind.DIFFERING_AMOUNT,

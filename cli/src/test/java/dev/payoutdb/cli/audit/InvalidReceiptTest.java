@@ -215,6 +215,32 @@ class InvalidReceiptTest {
         assertThat(report.findValuesAsText("kind")).containsExactly("duplicate");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsPayoutPaidAfterReturnOfAnUnknownReceipt(boolean hasEcho) throws IOException {
+        String bankReturn = hasEcho
+                ? formatReturn("r3", "r9", 100)
+                : formatKeylessReturn("r3", "r9").replace("{", "{\"idempotency_key\": \"a\", ");
+
+        JsonNode report = runAudit(List.of(VALID, bankReturn));
+
+        assertThat(report.findValuesAsText("kind")).containsExactly("differing_record");
+        assertThat(report.findValuesAsText("detail")).singleElement().asString().contains("r3", "r9");
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly(hasEcho ? "100" : "0");
+    }
+
+    @Test
+    void acceptsReturnInTheLogOfAnotherProvider() throws IOException {
+        HttpServer retired = startServer(List.of(VALID));
+        try {
+            assertThat(runAudit(List.of(formatReturn("r3", "r1", 100)), 4, formatRetiredOption(retired))
+                            .findValuesAsText("kind"))
+                    .containsExactly("unrecorded_receipt");
+        } finally {
+            retired.stop(0);
+        }
+    }
+
     @Test
     void findsSecondKeylessReturnOfOnePayment() throws IOException {
         JsonNode report = runAudit(List.of(VALID, formatKeylessReturn("r2", "r1"), formatKeylessReturn("r3", "r1")));
