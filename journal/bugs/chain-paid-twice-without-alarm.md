@@ -14,6 +14,8 @@ unless this one has a conflict. A receipt for an automatically cancelled replace
 The first version counted one receipt twice if it showed on several payouts of the chain.
 
 **Cost.** `rules_version` is 5, because nodes must agree on the records that 0.5.0 wrote. So a chain that was paid twice under that release gets no conflict afterwards.
+That is still open. A search would read every payout, and needs another `rules_version` or a new record, so we did not build it. `audit` reports such a chain as `paid_and_replaced`.
 
 **Tests.** `DoublePaymentTest`, and `ReplacementChainTest.reopensTheConflictWhenAReplacementOfAPaidPayoutIsResolvedAsPaid`.
 `WagePropertyTest.keepsAConflictOpenUntilEachDoublePaymentIsSettled` checks random orders, but it passed before the fix too.
+`ReplacementRulesTest.opensAConflictForAChainThatRelease050PaidTwice` is expected to fail.

@@ -207,6 +207,98 @@ class FirstReadTest extends ForcedScenario {
     }
 
     @Test
+    void stopsAnAcceptedReplacementAndOpensAConflictIfTheNewBankPaidItsCancelledOriginal() {
+        PayoutRequest request = cancelBeforeChangeOfBank();
+        String key = request.getIdempotencyKey();
+        String replacementKey = write(createSession(), Reissues.createRequest(readPayout(key)));
+
+        cluster.runFor(2 * LAG_MS);
+
+        assertThat(awaitState(key, PayoutState.PAID).getConflictOpen()).isTrue();
+        assertThat(readPayout(replacementKey).getState()).isEqualTo(PayoutState.CANCELLED);
+        awaitReceipts(List.of(writePayout()));
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing links the correction to the cancelled payout, and the new bank's log is read later",
+            withExceptions = AssertionError.class)
+    void sendsNoCorrectionOfACancelledPayoutThatTheNewBankPaid() {
+        runSetUp(() -> {
+            PayoutRequest request = cancelBeforeChangeOfBank();
+            write(
+                    createSession(),
+                    request.toBuilder().setIdempotencyKey("correction").build());
+            cluster.runFor(2 * LAG_MS);
+            awaitReceipts(List.of(writePayout()));
+        });
+
+        assertThat(bank.findReceipt("correction")).isNull();
+    }
+
+    /** Returns a payout that is confirmed as cancelled, and whose receipt the running first read is about to find. */
+    private PayoutRequest cancelBeforeChangeOfBank() {
+        startAtSecondBank();
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(OBSERVATION_MS);
+        PayoutRequest request = createRequest();
+        String key = write(createSession(), request);
+        assertThat(cancelAsActor(key, "first")).isEqualTo(Code.OK);
+        bank.hideReceipts(key, LAG_MS / 2);
+        bank.addForeignReceipt(request);
+        changeToFirstBank();
+        operator.setOutboxPaused(0, false);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.CANCELLED);
+        return request;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reissuesNoCancelledPayoutWhosePaymentByAnEarlierSystemWasReturned(boolean changesBank) {
+        startFirstRead(changesBank);
+        PayoutRequest request = addDelayedReceipt();
+        String key = write(createSession(), request);
+        assertThat(cancelAsActor(key, "first")).isEqualTo(Code.OUTCOME_UNKNOWN);
+        cluster.runFor(2 * LAG_MS);
+        bank.returnPayout(key, "R02");
+        PayoutRequest reissue = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
+
+        assertError(tryWriteOnce(createSession(), reissue), ErrorCode.INVALID_REQUEST);
+
+        PayoutRequest replacement =
+                reissue.toBuilder().setIdempotencyKey("replacement").build();
+        awaitState(write(createSession(), replacement), PayoutState.PAID);
+    }
+
+    @Test
+    void reissuesNoCancelledPayoutWhosePaymentByAnEarlierSystemWasDeclined() {
+        createCluster(SEED, createConfig().set(Setting.ASSUME_UNUSED_BANK, 0).setDeclineProbability(1));
+        awaitPromotionAfter(cluster::healAll);
+        String key = write(createSession(), addDelayedReceipt());
+        assertThat(cancelAsActor(key, "first")).isEqualTo(Code.OUTCOME_UNKNOWN);
+        cluster.runFor(2 * LAG_MS);
+        PayoutRequest reissue = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
+
+        assertError(tryWriteOnce(createSession(), reissue), ErrorCode.INVALID_REQUEST);
+
+        assertThat(writeOffPayout(key)).isEqualTo(Code.OK);
+    }
+
+    @Test
+    void keepsTheAttributionOfTheFirstDeferredCancellation() {
+        startFirstRead();
+        String key = writePayout();
+        assertThat(cancelAsActor(key, "first")).isEqualTo(Code.OUTCOME_UNKNOWN);
+
+        assertThat(cancelAsActor(key, "second")).isEqualTo(Code.OUTCOME_UNKNOWN);
+
+        assertOnlyANewPayoutIsSent();
+        assertThat(cancelAsActor(key, "second")).isEqualTo(Code.OK);
+        assertThat(readPayout(key).getCancelledBy().getActor()).isEqualTo("first");
+    }
+
+    @Test
     void cancelsDuringTheLagBoundAfterAChangeOfBank() {
         startFirstRead(true);
         PayoutRequest request = createRequest();
@@ -307,9 +399,18 @@ class FirstReadTest extends ForcedScenario {
     }
 
     private Code writeOffPayout(String key) {
-        OperatorAction.Builder action = OperatorAction.newBuilder()
+        return requestAction(OperatorAction.newBuilder()
                 .setAttribution(Attribution.newBuilder().setActor("operator").setReason("Paid by cheque"))
-                .setWriteOffIdempotencyKey(key);
+                .setWriteOffIdempotencyKey(key));
+    }
+
+    private Code cancelAsActor(String key, String actor) {
+        return requestAction(OperatorAction.newBuilder()
+                .setAttribution(Attribution.newBuilder().setActor(actor).setReason("Wrong amount"))
+                .setCancelIdempotencyKey(key));
+    }
+
+    private Code requestAction(OperatorAction.Builder action) {
         Result<AdminReply> result = awaitResult(onResult -> operator.requestAction(0, action, onResult));
         return Results.findValue(result).orElseThrow().getActionResults(0).getCode();
     }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -322,6 +323,53 @@ class LostOrdersTest extends ForcedScenario {
         resumeOutbox(0);
         assertThat(awaitState(key, PayoutState.PAID).getEvidence().getPayRunId())
                 .isEqualTo("other");
+    }
+
+    /** The lost cancellation of the run "other" had stopped a reissue, and a corrected file paid the wage. */
+    private PayoutRequest repeatCancellationOfReissue(boolean isReissueRepeatedFirst) {
+        PayoutRequest replacement = rebuildReplacement(false, "other");
+        PayoutRequest reissue = Reissues.createRequest(readPayout(replacement.getIdempotencyKey()));
+        writeInPayRun(replacement, "other");
+        if (isReissueRepeatedFirst) {
+            write(createSession(), reissue);
+        }
+        cancellations.cancelPayRun(0, "other", _ -> {});
+        cluster.runFor(1_000);
+        if (!isReissueRepeatedFirst) {
+            assertError(writeInPayRun(reissue, ""), ErrorCode.INVALID_REQUEST);
+        }
+        resumeOutbox(0);
+        return reissue;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsNoLostReissueOfARebuiltReplacementInACancelledPayRun(boolean isReissueRepeatedFirst) {
+        PayoutRequest reissue = repeatCancellationOfReissue(isReissueRepeatedFirst);
+
+        writeInPayRun(reissue, "");
+
+        awaitReceipts(List.of(writePayout()));
+        assertThat(bank.findReceipt(reissue.getIdempotencyKey())).isNull();
+    }
+
+    @Test
+    void owesNoWageWhoseReissueIsRepeatedBeforeItsPayRunsCancellation() {
+        PayoutRequest reissue = repeatCancellationOfReissue(true);
+
+        assertThat(List.of(reissue.getReplaces(), reissue.getIdempotencyKey()))
+                .map(this::readPayout)
+                .noneMatch(PayoutOutcomes::isOwed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A lost reissue cannot be told from a first one, whose wage the corrected file has left out",
+            withExceptions = AssertionError.class)
+    void owesNoWageWhoseReissueIsRepeatedAfterItsPayRunsCancellation() {
+        runSetUp(() -> repeatCancellationOfReissue(false));
+
+        assertThat(PayoutOutcomes.isOwed(readPayout("replacement"))).isFalse();
     }
 
     @Test

@@ -90,10 +90,9 @@ final class PayoutActions {
         Predicate<StoredPayout> isRepetition = payout ->
                 action.getAttribution().equals(payout.getCancelledBy()) && !PayoutRules.isCancelledOnlyByPayRun(payout);
         StoredPayout before = state.findPayout(action.getCancelIdempotencyKey());
+        // A second deferred cancellation would replace the first one's attribution. Its repetition is recorded.
         boolean isRecorded = before != null
-                && !(state.defersCancellations()
-                        && before.hasDeferredCancellation()
-                        && action.getAttribution().equals(before.getDeferredCancellation()))
+                && !(state.defersCancellations() && before.hasDeferredCancellation())
                 && (state.isCancellable(before)
                         || (PayoutRules.isCancelledUnsent(before)
                                 && !PayoutOutcomes.mayBePaid(before)

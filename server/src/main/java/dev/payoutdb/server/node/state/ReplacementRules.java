@@ -28,7 +28,8 @@ public final class ReplacementRules {
                 ? PayoutOutcomes.findWithheldReplacementRefusal(original)
                 : PayoutOutcomes.findReplacementRefusal(original)
                         .or(() -> findCountermand(
-                                state, replacementKey, original.getEvidence().getIdempotencyKey()));
+                                state, replacementKey, original.getEvidence().getIdempotencyKey()))
+                        .or(() -> findDeferredCancellationRefusal(original, replacementKey));
         return refusal.or(() -> DetachedReplacements.findRefusal(state, original, replacementKey))
                 .or(() -> findUnknownSenderRefusal(state, original, replacementKey));
     }
@@ -48,6 +49,22 @@ public final class ReplacementRules {
         return Optional.of(
                 "The pay run %s is cancelled, so it would not pay this replacement. If another run has paid this wage, write the original off. Otherwise submit the replacement with another pay_run_id (--pay-run), or with none."
                         .formatted(payRunId));
+    }
+
+    /** An earlier system's receipt can overtake a deferred cancellation. A reissue would then send the cancelled request. */
+    private static Optional<String> findDeferredCancellationRefusal(StoredPayout original, String replacementKey) {
+        String key = original.getEvidence().getIdempotencyKey();
+        if (!original.hasDeferredCancellation()
+                || !PayoutOutcomes.needsReplacement(original)
+                || !replacementKey.equals(Reissues.deriveKey(key))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The payout %s is not reissued, because %s cancelled it during the first read of the bank's log: %s. If the wage is not owed, write the payout off. Otherwise pay it under a new key, with this key in replaces."
+                        .formatted(
+                                key,
+                                original.getDeferredCancellation().getActor(),
+                                original.getDeferredCancellation().getReason()));
     }
 
     /** A receipt does not name its sender, and another system repays its failed payments without a link. */

@@ -16,6 +16,7 @@ import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.History;
@@ -499,8 +500,44 @@ class ReplacementRulesTest {
                 .contains("0.4.0");
     }
 
+    @Test
+    void opensAConflictForAChainThatIsPaidTwiceAfterTheUpgradeFromRelease050() {
+        assertThat(payChainTwiceAroundUpgrade(false)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The upgrade does not search the chains, and only audit reports this one",
+            withExceptions = AssertionError.class)
+    void opensAConflictForAChainThatRelease050PaidTwice() {
+        assertThat(payChainTwiceAroundUpgrade(true)).isOne();
+    }
+
+    /** The bank pays a replacement that was stopped automatically. Returns the count of open conflicts afterwards. */
+    private long payChainTwiceAroundUpgrade(boolean isPaidBeforeUpgrade) {
+        setRulesVersion(state, 4);
+        applyPayout(state, REISSUE_KEY, "original");
+        applyReceipt(state, "original", false);
+        applyAction(OperatorAction.newBuilder()
+                .setSettleConflict(ConflictSettlement.newBuilder()
+                        .setIdempotencyKey("original")
+                        .setExpectedVersion(state.getPayout("original").getVersion())));
+        if (isPaidBeforeUpgrade) {
+            applyReceipt(state, REISSUE_KEY, false);
+        }
+        upgradeRules(5);
+        if (!isPaidBeforeUpgrade) {
+            applyReceipt(state, REISSUE_KEY, false);
+        }
+        return state.getHeader().getConflictCount();
+    }
+
     private void upgradeRules() {
-        startEpoch(4);
+        upgradeRules(4);
+    }
+
+    private void upgradeRules(int rulesVersion) {
+        startEpoch(rulesVersion);
         applyRecord(
                 state,
                 LogRecord.newBuilder()
