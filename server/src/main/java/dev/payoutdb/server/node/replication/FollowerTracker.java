@@ -17,10 +17,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** A primary's view of its followers: who is the standby, and how far each region has fsynced the log. */
@@ -225,15 +227,17 @@ public final class FollowerTracker {
         return context.getMonotonicMs() - startedAtMs <= REACHABLE_TIMEOUT_MS;
     }
 
-    /** Returns the position that a node in each region has fsynced. Lost sites do not count. */
+    /** Returns the position that a node in each region has fsynced. Lost sites do not count, except this node's if all are lost. */
     public long computeRegionPosition() {
         Map<String, Long> positionBySite = new TreeMap<>();
         Configuration configuration = context.getState().getConfiguration();
+        boolean areAllSitesLost =
+                lostSites.containsAll(configuration.getNodeSites().values());
         configuration.getNodeSites().forEach((node, site) -> {
             // A follower that disputes the sites may not be where the values in force have it.
             boolean agrees = node.equals(context.getName())
                     || getReport(node).getNodeSitesHash() == configuration.getNodeSitesHash();
-            if (!lostSites.contains(site)) {
+            if (areAllSitesLost ? node.equals(context.getName()) : !lostSites.contains(site)) {
                 positionBySite.merge(site, agrees ? getDurablePosition(node) : 0, Math::max);
             }
         });
@@ -245,15 +249,20 @@ public final class FollowerTracker {
         // With one region left, the primary's disk must not become the only copy.
         position = Math.min(
                 position,
-                context.getState().getConfiguration().getNodeSites().entrySet().stream()
-                        .filter(node -> !node.getKey().equals(context.getName()) && !isDeclaredLost(node.getValue()))
-                        .mapToLong(node -> getDurablePosition(node.getKey()))
-                        .max()
-                        .orElse(position));
+                findFollowerPosition(site -> !isDeclaredLost(site))
+                        .orElse(findFollowerPosition(_ -> true).orElse(position)));
         String standby = getStandby();
         return isReachable(standby) && !isDeclaredLost(context.getSite(standby))
                 ? Math.min(position, getDurablePosition(standby))
                 : position;
+    }
+
+    /** Returns the position of the most advanced follower in the sites that match {@code siteFilter}, if they have one. */
+    private OptionalLong findFollowerPosition(Predicate<String> siteFilter) {
+        return context.getState().getConfiguration().getNodeSites().entrySet().stream()
+                .filter(node -> !node.getKey().equals(context.getName()) && siteFilter.test(node.getValue()))
+                .mapToLong(node -> getDurablePosition(node.getKey()))
+                .max();
     }
 
     private long getDurablePosition(String node) {
