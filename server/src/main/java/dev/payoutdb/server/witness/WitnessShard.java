@@ -241,6 +241,7 @@ final class WitnessShard {
     /** Returns the part of the status that is valid before the epochs are adopted. */
     WitnessStatus getLogStatus() {
         return WitnessStatus.newBuilder()
+                .setEmptySinceReadmission(storage.mayHaveLostLastChunks())
                 .setLog(storage.getReadableSummary())
                 .addAllLogsAfterDamage(storage.listSummariesAfterDamage())
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())

@@ -29,6 +29,7 @@ public final class WitnessStorage {
     private final int shard;
     private WitnessMetadata metadata;
     private ShardLog activeLog;
+    private boolean mayHaveLostLastChunks;
 
     WitnessStorage(LogStore store, int shard) {
         this.store = store;
@@ -39,6 +40,9 @@ public final class WitnessStorage {
             // It may lack records that it has acknowledged, so it counts as empty until it is readmitted.
             saveMetadata(metadata.toBuilder().setAdmittedOnce(false));
         }
+        mayHaveLostLastChunks = !metadata.getAdmittedOnce()
+                && activeLog.getEnd().getPosition() > 0
+                && activeLog.mayHaveLostLastChunks();
     }
 
     /** Returns the shard to which the log with {@code logId} in a witness's store belongs. */
@@ -60,11 +64,17 @@ public final class WitnessStorage {
                 changed.getPromise().getEpoch(),
                 changed.getForcedEpoch());
         metadata = changed.build();
+        mayHaveLostLastChunks &= !metadata.getAdmittedOnce();
         getLog(0).setMetadata(metadata.toByteString());
     }
 
     ShardLog getActiveLog() {
         return activeLog;
+    }
+
+    /** Returns whether journal damage may have shortened the active log, and no primary has readmitted the witness since. */
+    boolean mayHaveLostLastChunks() {
+        return mayHaveLostLastChunks;
     }
 
     /** Returns the summary of the active log up to its first damaged chunk, which is what a candidate can copy. */

@@ -171,6 +171,11 @@ final class ObservedLogStore implements LogStore {
         }
 
         @Override
+        public boolean mayHaveLostLastChunks() {
+            return log.mayHaveLostLastChunks();
+        }
+
+        @Override
         public void invalidateBodilessChunks(long afterPosition, long endPosition) {
             log.invalidateBodilessChunks(afterPosition, endPosition);
         }

@@ -11,6 +11,8 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced failover discards no log that it can reach, and deposes no primary that followed its request. */
@@ -322,6 +324,61 @@ class ForcedSelectionTest extends ForcedScenario {
         awaitPaymentOfWitnessedPayout();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void discardsTheDamagedLastChunkOfAWitnessOnlyOnRequest(int restartCount) {
+        Machine survivor = keepPayoutAtOneWitness(2);
+        flipBit(survivor, witnessedKey);
+        for (int i = 0; i < restartCount; i++) {
+            restart(survivor);
+            cluster.runFor(5_000);
+        }
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        assertNoPromotion();
+
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        setBankConnected(true);
+        confirmAndSignOff();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Damage in a journal's last write cannot be told from a torn write",
+            withExceptions = AssertionError.class)
+    void discardsTheDamagedLastWriteOfACrashedWitnessOnlyOnRequest() {
+        runSetUp(() -> {
+            startWithOneRegion(2, 1);
+            setBankConnected(false);
+            stallReplication();
+            cluster.runFor(1_000);
+            witnessedKey = writePayout();
+            Machine survivor = getEastWitness();
+            survivor.crash();
+            destroyEastExcept(survivor);
+            flipBit(survivor, witnessedKey);
+            survivor.start();
+            cluster.runFor(5_000);
+        });
+
+        assertRefusesForcedFailover();
+    }
+
+    /** Expects that a request without {@code discard_witness_records} starts no epoch. Afterward one has started in any case. */
+    private void assertRefusesForcedFailover() {
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        cluster.runFor(TIMEOUT_MS);
+        long epoch = getModel().getEpoch();
+        runSetUp(() -> {
+            if (epoch == 1) {
+                awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+            }
+            setBankConnected(true);
+            confirmAndSignOff();
+        });
+        assertThat(epoch).as("epoch after the first request").isEqualTo(1);
+    }
+
     private void writePayoutInEastOnly(long seed) {
         startWithOneRegion(seed, 1);
         writePayoutInEastOnly();
@@ -360,11 +417,15 @@ class ForcedSelectionTest extends ForcedScenario {
     private Machine keepPayoutAtOneWitness() {
         writePayoutInEastOnly();
         Machine survivor = getEastWitness();
+        destroyEastExcept(survivor);
+        return survivor;
+    }
+
+    private void destroyEastExcept(Machine survivor) {
         cluster.getMachines(Site.EAST).stream()
                 .filter(machine -> !machine.equals(survivor))
                 .forEach(Machine::destroy);
         network.removeAllFilters();
-        return survivor;
     }
 
     private void awaitPaymentOfWitnessedPayout() {

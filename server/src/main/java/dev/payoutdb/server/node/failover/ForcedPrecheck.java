@@ -110,7 +110,9 @@ final class ForcedPrecheck {
                 .describeOmittedNode()
                 .or(() -> plan.discardsWitnessRecords()
                         ? Optional.empty()
-                        : selection.describeOmittedWitness(knownStatuses));
+                        : selection
+                                .describeOmittedWitness(knownStatuses)
+                                .or(() -> selection.describeShortenedWitness(statuses)));
     }
 
     private void refuseRequest(String reason) {

@@ -127,6 +127,18 @@ final class ForcedSelection {
                                         describeEnd(selected)));
     }
 
+    /** Returns an explanation for the operator if a witness may have lost its last records. {@code logStatuses} answer {@code log_only} queries. */
+    Optional<String> describeShortenedWitness(Map<String, WitnessStatus> logStatuses) {
+        long forcedEpoch = context.getState().getLedgers().getForcedEpoch();
+        return logStatuses.entrySet().stream()
+                .filter(entry -> entry.getValue().getEmptySinceReadmission()
+                        && SealQuorum.isCurrent(entry.getValue(), forcedEpoch))
+                .findFirst()
+                .map(entry ->
+                        "witness=%s has a damaged journal, and may have had records after the last one that it can read. node=%s can continue the log through %s. Make the shard's other witnesses and nodes reachable. Then, or if that is impossible, add --discard-witness-records (discard_witness_records in the API), which loses any records that only that witness had."
+                                .formatted(entry.getKey(), context.getName(), describeEnd(selected)));
+    }
+
     private static String describeEnd(LogSummary log) {
         return "position=%d of epoch=%d"
                 .formatted(log.getEndPosition(), LogSummaries.getEpochAt(log, log.getEndPosition()));
