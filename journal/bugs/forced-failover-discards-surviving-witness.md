@@ -18,7 +18,7 @@ The target checks its survey before it takes an epoch, because a forced epoch ru
 **Rejected.** Waiting for every silent witness delays each forced failover, since two are dead by definition. Stopping the witness cannot replace the option, because other shards share it, and it may be in the group to install.
 
 **What remains.** If no node continues into the witness's log, its records cannot be applied: the missing part may hold the batches and cancellations on which they depend. Importing only their payouts needs a new kind of ledger entry, and was not attempted.
-A witness that the target has never seen to survive, and that is silent for 1.5 s, counts as dead.
+A witness that the target has never seen to survive, and that is silent for 1.5 s, [counts as dead](forced-failover-misses-restarted-survivor.md).
 
 **Cost.** The last resort can need a second command. If only the candidacy finds the witness, the operator gets a timeout, and the cause is in the target's log.
 

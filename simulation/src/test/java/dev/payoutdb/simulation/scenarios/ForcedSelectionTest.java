@@ -97,6 +97,36 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @SeededTest
+    void waitsForASilentSurvivingWitnessThatHadRestarted(long seed) {
+        Machine survivor = keepPayoutAtOneWitness(seed);
+        restart(survivor);
+        cluster.runFor(8_000);
+        assertThat(survivor.isServingWitness()).isFalse();
+        survivor.crash();
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        survivor.start();
+        forceFailover();
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A witness that has been silent since the loss cannot be told from a destroyed one",
+            withExceptions = AssertionError.class)
+    void discardsAWitnessThatTheTargetNeverSawSurviveOnlyOnRequest() {
+        runSetUp(() -> {
+            keepPayoutAtOneWitness(2).crash();
+            cluster.runFor(5_000);
+        });
+
+        assertRefusesForcedFailover();
+    }
+
+    @SeededTest
     void waitsForTheNodeThatContinuesIntoATrimmedWitness(long seed) {
         trimWitnessPastStandby(seed);
 

@@ -96,6 +96,7 @@ public final class FailureDetector {
     private long warnedAtMs = ShardContext.NEVER_MS;
 
     private long notifiedAtMs = ShardContext.NEVER_MS;
+    private long unsuspectedAtMs;
     /** The newest epoch whose holder this node has tried to succeed. That holder's exit starts no second candidacy. */
     private long challengedEpoch;
 
@@ -104,6 +105,7 @@ public final class FailureDetector {
         this.scope = scope;
         this.host = host;
         restores = new RestoreEpochs(context);
+        unsuspectedAtMs = context.getMonotonicMs();
         survey = new Survey(context, scope, this::evaluateSurvey);
         preconditions = new CandidacyPreconditions(context);
         catchUp = new CatchUp(context);
@@ -229,6 +231,11 @@ public final class FailureDetector {
 
     private void pollIfSuspected() {
         dropExpiredRequest();
+        if (isPrimarySuspected()) {
+            survey.pollRestartedWitnesses(context.getMonotonicMs() - unsuspectedAtMs, host.getKnownEpoch());
+        } else {
+            unsuspectedAtMs = context.getMonotonicMs();
+        }
         if (requestedPlan != null || isPreparing() || isPrimarySuspected()) {
             survey.poll();
         } else {

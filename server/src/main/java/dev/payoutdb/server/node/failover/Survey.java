@@ -38,6 +38,8 @@ final class Survey {
     /** A witness that reports this much silence has not failed together with the primary. */
     private static final long SURVIVOR_SILENCE_MS = 3_000;
 
+    private static final long LOG_POLL_INTERVAL_MS = 1_000;
+
     private static final long FORCED_EPOCH_TIMEOUT_MS = 10_000;
 
     private record Observation(WitnessStatus status, long askedAtMs, long receivedAtMs) {}
@@ -51,6 +53,7 @@ final class Survey {
     private ShardRecord shardRecord = ShardRecord.getDefaultInstance();
     private long coordinatorAskedAtMs = ShardContext.NEVER_MS;
     private long coordinatorAnsweredAtMs = ShardContext.NEVER_MS;
+    private long logsAskedAtMs = ShardContext.NEVER_MS;
 
     /** The highest promise that a witness had shown when a read through a quorum write began. */
     private long verifiedPromiseEpoch;
@@ -143,6 +146,34 @@ final class Survey {
                     witness,
                     new Observation(status, askedAtMs, context.getMonotonicMs()),
                     (old, latest) -> old.askedAtMs() > latest.askedAtMs() ? old : latest);
+        }
+    }
+
+    /**
+     * Looks for survivors among the witnesses that answer only a query for their log, as after a restart without their peers.
+     * They report neither a silence nor a promise, so this node's {@code suspectedMs} and {@code knownEpoch} take their place.
+     */
+    void pollRestartedWitnesses(long suspectedMs, long knownEpoch) {
+        if (suspectedMs < SURVIVOR_SILENCE_MS
+                || getRecentObservations().count() >= 2
+                || context.getMonotonicMs() - logsAskedAtMs < LOG_POLL_INTERVAL_MS) {
+            return;
+        }
+        logsAskedAtMs = context.getMonotonicMs();
+        for (String witness : context.getWitnesses(shardRecord.getWitnessGroup())) {
+            if (getRecentObservations().noneMatch(entry -> entry.getKey().equals(witness))) {
+                scope.request(
+                        witness,
+                        context.createMessage()
+                                .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
+                        SURVIVOR_SILENCE_MS,
+                        reply -> survivors.put(
+                                witness,
+                                reply.getWitnessStatus().toBuilder()
+                                        .setPromise(EpochGrant.newBuilder().setEpoch(knownEpoch))
+                                        .build()),
+                        () -> {});
+            }
         }
     }
 
