@@ -305,6 +305,62 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @SeededTest
+    void takesNoEpochWhileTheGroupToInstallDoesNotServe(long seed) {
+        writePayoutInEastOnly(seed);
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+        List<Machine> spares = getSpareWitnesses();
+        spares.forEach(Machine::crash);
+        network.dropPackets(packet -> packet.hasKind(MessageCase.PROMISE_QUERY));
+        spares.forEach(Machine::start);
+        cluster.runFor(3_000);
+        assertThat(spares).noneMatch(Machine::isServingWitness);
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+
+        assertOrdinaryRecovery();
+    }
+
+    @SeededTest
+    void takesNoEpochIfTheGroupToInstallStopsDuringTheWaitForASurvivor(long seed) {
+        Machine survivor = forceFailoverWhileASurvivorIsStopped(seed);
+
+        getSpareWitnesses().forEach(Machine::crash);
+        cluster.runFor(3_000);
+        survivor.start();
+
+        assertOrdinaryRecovery();
+    }
+
+    @SeededTest
+    void dropsAWaitingForcedRequestForALaterRequest(long seed) {
+        Machine survivor = forceFailoverWhileASurvivorIsStopped(seed);
+
+        operator.failOver(standby);
+        cluster.runFor(1_000);
+        survivor.start();
+
+        assertOrdinaryRecovery();
+    }
+
+    /** Returns the stopped witness, for which the accepted request waits. */
+    private Machine forceFailoverWhileASurvivorIsStopped(long seed) {
+        writePayoutInEastOnly(seed);
+        Machine survivor = getEastWitness();
+        cluster.getMachines(Site.EAST).stream()
+                .filter(machine -> !machine.equals(survivor))
+                .forEach(Machine::crash);
+        cluster.runFor(5_000);
+        survivor.crash();
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        cluster.runFor(4_000);
+        return survivor;
+    }
+
+    private List<Machine> getSpareWitnesses() {
+        return cluster.findMachines(machine -> machine.getSpec().witnessGroup().equals(SPARE_WITNESS_GROUP));
+    }
+
+    @SeededTest
     void reportsAForcedEpochWithoutAPrimary(long seed) {
         keepPayoutAtOneWitness(seed);
         cluster.runFor(3_000);

@@ -85,6 +85,7 @@ public final class FailureDetector {
     private final GrantTimeout grantTimeout = new GrantTimeout();
 
     private @Nullable PromotionPlan requestedPlan;
+    private @Nullable ForcedPrecheck precheck;
     private Candidacy.EarlierAnswers precheckAnswers = Candidacy.EarlierAnswers.NONE;
     private long requestDeadlineMs;
     private long preparedAtMs = ShardContext.NEVER_MS;
@@ -129,12 +130,15 @@ public final class FailureDetector {
 
     /** Handles an operator's request for a failover from {@code epoch}. {@code onReply} gets the refusal, if any. */
     public void requestFailover(PromotionPlan plan, long epoch, Consumer<Optional<String>> onReply) {
+        if (precheck != null) {
+            precheck.markSuperseded();
+        }
         if (plan.isForced()) {
-            new ForcedPrecheck(context, scope, survey, plan, host.getKnownEpoch(), onReply, answers -> {
-                        precheckAnswers = answers;
-                        requestPromotion(plan, epoch);
-                    })
-                    .queryLogs();
+            precheck = new ForcedPrecheck(context, scope, survey, plan, host.getKnownEpoch(), onReply, answers -> {
+                precheckAnswers = answers;
+                requestPromotion(plan, epoch);
+            });
+            precheck.queryLogs();
         } else {
             requestPromotion(plan, epoch);
             onReply.accept(Optional.empty());

@@ -30,11 +30,17 @@ final class ForcedPrecheck {
     private final Survey survey;
     private final PromotionPlan plan;
     private final Map<String, WitnessStatus> survivors;
+    private final Consumer<Optional<String>> onReply;
     private final Consumer<Candidacy.EarlierAnswers> onPassed;
     private final long startedAtMs;
     private final Map<String, WitnessStatus> statuses = new TreeMap<>();
     private final Map<String, LogSummary> nodeLogs = new TreeMap<>();
-    private Consumer<Optional<String>> onReply;
+
+    /** When each witness of the group to install last answered a query that only a serving witness answers. */
+    private final Map<String, Long> servingAtMs = new TreeMap<>();
+
+    private boolean replied;
+    private boolean superseded;
 
     /** {@code onReply} gets the refusal, if any, once. A request that waits for a silent survivor counts as accepted. */
     ForcedPrecheck(
@@ -55,6 +61,11 @@ final class ForcedPrecheck {
         startedAtMs = context.getMonotonicMs();
     }
 
+    /** Ends the wait for a silent survivor. A request without a reply goes on until it has one, because the later one may be its duplicate. */
+    void markSuperseded() {
+        superseded = true;
+    }
+
     void queryLogs() {
         survey.poll();
         for (String witness : context.getProcessNames(ProcessKind.WITNESS)) {
@@ -64,6 +75,15 @@ final class ForcedPrecheck {
                             .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
                     Candidacy.SURVIVOR_TIMEOUT_MS,
                     reply -> statuses.put(witness, reply.getWitnessStatus()),
+                    () -> {});
+        }
+        for (String witness : context.getWitnesses(getGroupToInstall())) {
+            scope.request(
+                    witness,
+                    context.createMessage()
+                            .setWitnessQuery(WitnessQuery.newBuilder().setWitnessGroup(getGroupToInstall())),
+                    REPLY_TIMEOUT_MS,
+                    _ -> servingAtMs.put(witness, context.getMonotonicMs()),
                     () -> {});
         }
         for (String node : context.getPeerNodes()) {
@@ -78,6 +98,10 @@ final class ForcedPrecheck {
     }
 
     private void evaluateLogs() {
+        if (superseded && replied) {
+            LOG.warn("Starting no forced candidacy: a later request has replaced the one that waited for a witness");
+            return;
+        }
         long elapsedMs = context.getMonotonicMs() - startedAtMs;
         Map<String, WitnessStatus> knownStatuses = new TreeMap<>(survivors);
         knownStatuses.putAll(statuses);
@@ -99,10 +123,10 @@ final class ForcedPrecheck {
     }
 
     private Optional<String> findRefusal(Map<String, WitnessStatus> knownStatuses) {
-        String group = context.resolveWitnessGroup(plan.selectWitnessGroup(survey.getRecord()));
-        if (context.getWitnesses(group).stream().filter(statuses::containsKey).count() < 2) {
+        String group = getGroupToInstall();
+        if (context.getWitnesses(group).stream().filter(this::isServing).count() < 2) {
             return Optional.of(
-                    "node=%s reaches fewer than two witnesses of witness_group=%s. Start them, or name a spare group with --witness-group (witness_group in the API)."
+                    "node=%s reaches fewer than two witnesses of witness_group=%s that serve. Start all three, or name a spare group with --witness-group (witness_group in the API)."
                             .formatted(context.getName(), group));
         }
         ForcedSelection selection = new ForcedSelection(context, statuses, nodeLogs);
@@ -115,13 +139,23 @@ final class ForcedPrecheck {
                                 .or(() -> selection.describeShortenedWitness(statuses)));
     }
 
+    private String getGroupToInstall() {
+        return context.resolveWitnessGroup(plan.selectWitnessGroup(survey.getRecord()));
+    }
+
+    private boolean isServing(String witness) {
+        return context.getMonotonicMs() - servingAtMs.getOrDefault(witness, ShardContext.NEVER_MS) <= REPLY_TIMEOUT_MS;
+    }
+
     private void refuseRequest(String reason) {
         LOG.warn("Starting no forced candidacy: {}", reason);
         sendReply(Optional.of(reason));
     }
 
     private void sendReply(Optional<String> refusal) {
-        onReply.accept(refusal);
-        onReply = _ -> {};
+        if (!replied) {
+            replied = true;
+            onReply.accept(refusal);
+        }
     }
 }
