@@ -6,8 +6,8 @@
 
 **Cause.** By reading: `RecoveryTrimmer` accepts a witness as the second copy only with the incarnation and the log range that it had at the seal.
 
-**Fix.** Not attempted, because both checks guard that copy. The remedy of `witness_disks_full` now says to start the stopped nodes.
+**Fix.** Not attempted, because both checks guard that copy: a restarted witness may have an old disk, and one that has trimmed lacks the start of the range. The remedy of `witness_disks_full` now says to start the stopped nodes.
 
 **Cost.** None.
 
-**Test.** `LaggingFullWitnessTest` has an expected failure for this stall, but not with these triggers.
+**Test.** In `LaggingFullWitnessTest`, `failsOverWithoutAFollowerAfterTheOtherWitnessHasRestarted` and `failsOverWithoutAFollowerAfterTheFullWitnessWasPausedDuringATrim` are expected to fail. Both check that starting the replica ends the stall.

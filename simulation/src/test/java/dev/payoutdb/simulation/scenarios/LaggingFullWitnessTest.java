@@ -97,6 +97,67 @@ class LaggingFullWitnessTest extends Scenario {
         awaitPromotionAfter(() -> operator.declareSite(Site.EAST, true));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A witness is the second copy only with the incarnation that it had at the seal",
+            withExceptions = AssertionError.class)
+    void failsOverWithoutAFollowerAfterTheOtherWitnessHasRestarted() {
+        runSetUp(() -> {
+            startWithOneSmallDisk(2);
+            PacketFilter stall = stallReplication();
+            overfillCentralWitness();
+            westReplica.crash();
+            cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+            stall.remove();
+            cluster.runFor(OBSERVATION_MS);
+            assertThat(standby.listConditionCodes()).contains("witness_disks_full");
+            restart(getWitness(Site.WEST));
+            runUntil("the restarted witness serves", getWitness(Site.WEST)::isServingWitness);
+        });
+
+        assertFailsOverWithoutAFollower();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A witness is the second copy only if its sealed log covers all that the full one has",
+            withExceptions = AssertionError.class)
+    void failsOverWithoutAFollowerAfterTheFullWitnessWasPausedDuringATrim() {
+        runSetUp(() -> {
+            startWithOneSmallDisk(2);
+            Machine central = getWitness(Site.CENTRAL);
+            PacketFilter earlierStall = stallReplication();
+            overfillCentralWitness();
+            central.getLoop().setPaused(true);
+            earlierStall.remove();
+            cluster.runFor(OBSERVATION_MS);
+            PacketFilter stall = stallReplication();
+            overfillCentralWitness();
+            westReplica.crash();
+            cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+            stall.remove();
+            central.getLoop().setPaused(false);
+            cluster.runFor(OBSERVATION_MS);
+            assertThat(standby.listConditionCodes()).contains("witness_disks_full");
+        });
+
+        assertFailsOverWithoutAFollower();
+    }
+
+    /** Declares east lost. If the shard still has no primary, starting the stopped replica must give it one. */
+    private void assertFailsOverWithoutAFollower() {
+        operator.declareSite(Site.EAST, true);
+        cluster.runFor(TIMEOUT_MS);
+        long epoch = getModel().getEpoch();
+        if (epoch == 1) {
+            runSetUp(() -> awaitPromotionAfter(westReplica::start));
+        }
+        runSetUp(this::awaitSignOff);
+        operator.setOutboxPaused(0, false);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(epoch).as("epoch while the replica was stopped").isGreaterThan(1);
+    }
+
     private void loseEastInEvidenceOnlyMode() {
         startWithOneSmallDisk(1, false);
         operator.setOutboxPaused(0, false);
