@@ -10,6 +10,6 @@
 
 **Cost.** The page may come from another server. So afterwards a bank without limit headers must answer both reads, as at the start.
 
-**Limit.** A reply of over 1 MiB is not read and still passes, because a bank may ignore `limit=1`.
+**Limit.** A reply of over 1 MiB is not read, and passed until a [later fix](probe-passes-408-and-oversized-page.md).
 
 **Test.** `LoadBalancerOutageTest.isNotReadyWhileAMaintenancePageAnswers`. The mock `SocketBank` answered the log with no body, and now answers with an empty list. No assertion changed.

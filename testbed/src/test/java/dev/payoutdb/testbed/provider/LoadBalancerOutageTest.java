@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,12 +28,16 @@ class LoadBalancerOutageTest extends AdapterFixture {
     /** As a status, closes the connection without a reply. */
     private static final int NO_REPLY = 0;
 
+    private static final String OVERSIZED_TEXT = " ".repeat(2 << 20);
+
     private final AtomicInteger probeCount = new AtomicInteger();
     private final AtomicInteger readCount = new AtomicInteger();
     private volatile boolean servesLimits;
     private volatile int logStatus = 200;
     private volatile int lookupStatus = 200;
+    private volatile int submissionStatus = 200;
     private volatile String readBody = "{\"data\": [], \"receipts\": []}";
+    private volatile Set<String> oversizedPaths = Set.of();
     private volatile Duration readDelay = Duration.ZERO;
     private volatile int retryAfterSeconds;
     private HttpServer loadBalancer;
@@ -55,10 +60,12 @@ class LoadBalancerOutageTest extends AdapterFixture {
         "301, false",
         "401, false",
         "403, false",
+        "408, false",
         "502, false",
         "503, false",
         "401, true",
         "404, true",
+        "408, true",
         "502, true"
     })
     void isNotReadyDuringAnOutage(int status, boolean hasLimits) throws Exception {
@@ -131,6 +138,35 @@ class LoadBalancerOutageTest extends AdapterFixture {
         await().until(adapter::isReady);
     }
 
+    @ParameterizedTest(name = "status={0}")
+    @CsvSource({"200, <html>Maintenance</html>", "503, {}"})
+    void isNotReadyWhileAnOversizedMaintenancePageAnswers(int status, String page) {
+        String bankBody = readBody;
+        readBody = page;
+        oversizedPaths = Set.of("/v1/receipts", "/v1/receipts/lookup");
+        logStatus = status;
+        lookupStatus = status;
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.isReady() || probeCount.get() > 1);
+        assertThat(adapter.isReady()).isFalse();
+
+        readBody = bankBody;
+        oversizedPaths = Set.of();
+        logStatus = 200;
+        lookupStatus = 200;
+        await().until(adapter::isReady);
+    }
+
+    @Test
+    void becomesReadyIfTheLogIgnoresTheLimitParameter() {
+        oversizedPaths = Set.of("/v1/receipts");
+        lookupStatus = 500;
+        connectToLoadBalancer(true);
+
+        await().until(adapter::isReady);
+    }
+
     @Test
     void becomesReadyIfOnlyTheReadsAreSlow() {
         readDelay = Duration.ofSeconds(10);
@@ -191,6 +227,16 @@ class LoadBalancerOutageTest extends AdapterFixture {
         assertThat(adapter.isReady()).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "The probe sends no submission", withExceptions = AssertionError.class)
+    void isNotReadyIfOnlySubmissionsFail() {
+        submissionStatus = 502;
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.isReady() || adapter.getUnreadyReason().contains("502"));
+        assertThat(adapter.isReady()).isFalse();
+    }
+
     private void connectToLoadBalancer(boolean hasLimits) {
         servesLimits = hasLimits;
         replaceAdapter(loadBalancer.getAddress().getPort());
@@ -207,6 +253,8 @@ class LoadBalancerOutageTest extends AdapterFixture {
                 if (servesLimits) {
                     exchange.getResponseHeaders().add("Max-Payouts-Per-Request", "1000");
                 }
+            } else if (path.equals("/v1/submissions")) {
+                status = submissionStatus;
             } else {
                 readCount.incrementAndGet();
                 Uninterruptibles.sleepUninterruptibly(readDelay);
@@ -215,7 +263,8 @@ class LoadBalancerOutageTest extends AdapterFixture {
                 }
             }
             if (status != NO_REPLY) {
-                byte[] body = readBody.getBytes(StandardCharsets.UTF_8);
+                byte[] body = (readBody + (oversizedPaths.contains(path) ? OVERSIZED_TEXT : ""))
+                        .getBytes(StandardCharsets.UTF_8);
                 exchange.sendResponseHeaders(status, body.length);
                 exchange.getResponseBody().write(body);
             }

@@ -275,7 +275,7 @@ public final class HttpBankProvider implements BankProvider {
                     }
                     receipts.addAll(page.receipts());
                     if (receipts.stream().mapToLong(Receipt::getSerializedSize).sum() > MAX_READ_BYTES) {
-                        return Future.failedFuture(new ReplyTooLargeException(MAX_READ_BYTES));
+                        return Future.failedFuture(new ReplyTooLargeException(MAX_READ_BYTES, true));
                     }
                     if (page.nextCursor().isEmpty()) {
                         return Future.succeededFuture(new ReadResult.Page(receipts, ""));

@@ -92,8 +92,12 @@ final class ProviderExchange {
     static final class ReplyTooLargeException extends Exception {
         private static final long serialVersionUID = 1;
 
-        ReplyTooLargeException(int maxReplyBytes) {
+        /** False if the status or the start of the body rules out a list of receipts. */
+        final boolean mayBeReceiptList;
+
+        ReplyTooLargeException(int maxReplyBytes, boolean mayBeReceiptList) {
             super("The reply exceeds maxReplyBytes=" + maxReplyBytes, null, false, false);
+            this.mayBeReceiptList = mayBeReceiptList;
         }
     }
 
@@ -171,8 +175,12 @@ final class ProviderExchange {
         Promise<Buffer> body = Promise.promise();
         Buffer content = Buffer.buffer();
         response.handler(chunk -> {
+            if (body.future().isComplete()) {
+                return;
+            }
             if (chunk.length() > maxReplyBytes - content.length()) {
-                body.tryFail(new ReplyTooLargeException(maxReplyBytes));
+                body.tryFail(new ReplyTooLargeException(
+                        maxReplyBytes, response.statusCode() == STATUS_OK && mayStartJsonObject(content)));
             } else {
                 content.appendBuffer(chunk);
             }
@@ -180,5 +188,14 @@ final class ProviderExchange {
         response.exceptionHandler(body::tryFail);
         response.endHandler(_ -> body.tryComplete(content));
         return body.future();
+    }
+
+    private static boolean mayStartJsonObject(Buffer content) {
+        for (int index = 0; index < content.length(); index++) {
+            if (!Character.isWhitespace(content.getByte(index))) {
+                return content.getByte(index) == '{';
+            }
+        }
+        return true;
     }
 }

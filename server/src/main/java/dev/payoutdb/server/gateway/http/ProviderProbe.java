@@ -34,6 +34,7 @@ final class ProviderProbe {
     private static final long MAX_RETRY_DELAY_MS = 30_000;
     private static final long TIMEOUT_MS = 3_000;
     private static final int MAX_REPLY_BYTES = 1 << 20;
+    private static final int STATUS_REQUEST_TIMEOUT = 408;
     private static final String LIMITS_PATH = "/v1/limits";
     private static final String LOG_PATH = "/v1/receipts?limit=1";
 
@@ -172,12 +173,17 @@ final class ProviderProbe {
                     }
                     return isBankStatus(reply.status()) ? Future.succeededFuture("") : describeFailure(step, reply);
                 })
-                .otherwise(error -> error instanceof ReplyTooLargeException ? "" : error.toString());
+                .otherwise(error -> error instanceof ReplyTooLargeException large && large.mayBeReceiptList
+                        ? ""
+                        : error.toString());
     }
 
     /** Returns false for the statuses of a load balancer without its bank, of a refused token and of a lost route. */
     private static boolean isBankStatus(int status) {
-        return status == STATUS_OK || (isRequestError(status) && !MISSING_ENDPOINT_STATUSES.contains(status));
+        return status == STATUS_OK
+                || (isRequestError(status)
+                        && status != STATUS_REQUEST_TIMEOUT
+                        && !MISSING_ENDPOINT_STATUSES.contains(status));
     }
 
     private static boolean isRequestError(int status) {
