@@ -223,6 +223,24 @@ class LogCoverageTest extends ForcedScenario {
         assertThat(countUnacceptedFindings()).isZero();
     }
 
+    @Test
+    @ExpectedToFail(value = "It gets the ordinal of an earlier finding", withExceptions = AssertionError.class)
+    void reportsANewEntryWithoutAKeyOrAnIdAfterAnOldOneHasExpired() {
+        start(SEED, createConfig());
+        addKeylessEntries(3, false);
+        cluster.runFor(2 * OBSERVATION_MS + 5 * LAG_MS);
+        operator.acceptReceipts(0, 3);
+        bank.hideReceipts(bank.getReceipts().getFirst().getIdempotencyKey(), 1_000 * LAG_MS);
+        bank.expireCursors();
+        cluster.runFor(5 * LAG_MS);
+        long initialFindingCount = countUnacceptedFindings();
+
+        addKeylessEntries(1, false);
+        cluster.runFor(5 * LAG_MS);
+
+        assertThat(countUnacceptedFindings()).isEqualTo(initialFindingCount + 1);
+    }
+
     private long countUnacceptedFindings() {
         return cluster.getPrimary(0)
                 .getNode()
