@@ -78,10 +78,11 @@ public final class ProviderClient implements AutoCloseable {
 
     /** Lists the log in order, after {@code afterReceiptId} or from its start. */
     public Listing<Receipt> listReceipts(@Nullable String afterReceiptId) {
-        Listing<Receipt> log = executor.list(
-                ApiRequest.addParameter("/v1/receipts", "after", afterReceiptId), new SessionTokens(), Receipt.class);
         return new Listing<>((cursor, limit, allowPartial) -> {
-            Page<Receipt> page = log.getPage(cursor, limit);
+            // The bank's API takes either a cursor or a receipt ID.
+            String target = ApiRequest.addParameter("/v1/receipts", "after", cursor == null ? afterReceiptId : null);
+            Page<Receipt> page =
+                    executor.list(target, new SessionTokens(), Receipt.class).getPage(cursor, limit);
             return isLastPage(cursor, page.nextCursor()) ? new Page<>(page.data(), null) : page;
         });
     }

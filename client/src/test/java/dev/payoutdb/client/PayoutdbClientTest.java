@@ -43,6 +43,7 @@ class PayoutdbClientTest {
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<String> bodies = new CopyOnWriteArrayList<>();
     private final List<String> tokens = new CopyOnWriteArrayList<>();
+    private final List<String> targets = new CopyOnWriteArrayList<>();
     private volatile int retryAfterSeconds;
     private HttpServer server;
     private ClientOptions options;
@@ -54,6 +55,7 @@ class PayoutdbClientTest {
             try (exchange) {
                 bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                 tokens.add(requireNonNullElse(exchange.getRequestHeaders().getFirst("Session-Token"), ""));
+                targets.add(exchange.getRequestURI().toString());
                 Reply reply = requireNonNullElse(replies.poll(), REFUSED);
                 if (reply.isFromRouter()) {
                     exchange.getResponseHeaders()
@@ -432,6 +434,17 @@ class PayoutdbClientTest {
             assertThat(provider.listReceipts(null).stream()).isEmpty();
         }
         assertThat(bodies).hasSize(2);
+    }
+
+    @Test
+    void sendsReceiptIdOnlyForFirstPageOfProviderLog() {
+        Reply page = new Reply(200, "{\"data\": [], \"next_cursor\": \"r20\"}", "", false);
+        replies.addAll(List.of(page, page));
+        try (ProviderClient provider = new ProviderClient(options)) {
+            assertThat(provider.listReceipts("10").stream()).isEmpty();
+        }
+        assertThat(targets.getFirst()).contains("after=10").doesNotContain("cursor=");
+        assertThat(targets.getLast()).contains("cursor=r20").doesNotContain("after=");
     }
 
     private static Reply createBatchReply(String payout) {

@@ -1,8 +1,10 @@
 package dev.payoutdb.cli.deployment;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.ProcessConfig;
+import dev.payoutdb.server.config.ProviderConfig;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.server.security.ProcessSecrets;
@@ -56,10 +58,18 @@ public final class InitCommand implements Callable<Integer> {
         output.println("  clients/         API tokens, and the certificate that HTTPS clients trust");
         output.println("  authority/       the keys that issue certificates; keep them off the cluster's machines");
         for (ProcessConfig gateway : file.getProcesses(ProcessKind.GATEWAY)) {
-            if (!Files.exists(ProcessSecrets.locate(directory, gateway.name())
-                    .getBankTokenFile(file.provider().tokenFile()))) {
+            ProcessSecrets secrets = ProcessSecrets.locate(directory, gateway.name());
+            if (!Files.exists(secrets.getBankTokenFile(file.provider().tokenFile()))) {
                 output.printf(
                         "%s has no bank credential. Run this command again with --bank-token-file.%n", gateway.name());
+            }
+            for (ProviderConfig retired : Iterables.skip(file.provider().listWithRetired(), 1)) {
+                Path tokenFile = secrets.getBankTokenFile(retired.tokenFile());
+                if (!Files.exists(tokenFile)) {
+                    output.printf(
+                            "%s has no credential for the retired provider %s. Copy %s from another gateway.%n",
+                            gateway.name(), retired.url(), tokenFile.getFileName());
+                }
             }
         }
         output.flush();

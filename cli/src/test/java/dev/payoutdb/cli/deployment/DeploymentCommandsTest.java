@@ -62,7 +62,12 @@ class DeploymentCommandsTest {
         assertThat(secretsDirectory.resolve("bank-token")).hasContent("retired-token");
         assertThat(secretsDirectory.resolve("second-token")).hasContent("current-token");
         assertThat(outputWithoutToken).contains("gateway-east has no bank credential");
-        assertThat(output).doesNotContain("has no bank credential");
+        assertThat(output).doesNotContain("has no bank credential", "retired provider");
+
+        Files.delete(secretsDirectory.resolve("bank-token"));
+        assertThat(CommandRun.run(initArguments).expectExit(0).output())
+                .contains(
+                        "gateway-east has no credential for the retired provider https://bank.example. Copy bank-token");
     }
 
     @Test

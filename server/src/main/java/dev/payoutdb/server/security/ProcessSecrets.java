@@ -95,7 +95,9 @@ public record ProcessSecrets(Path directory) {
             return readSecret(getBankTokenFile(fileName));
         } catch (IOException e) {
             throw new ConfigurationException(
-                    "Cannot read the bank credential: %s. Run 'payoutdb init --bank-token-file FILE'.".formatted(e), e);
+                    "Cannot read the bank credential: %s. Copy that file from another gateway. 'payoutdb init --bank-token-file FILE' writes only the current provider's credential."
+                            .formatted(e),
+                    e);
         }
     }
 

@@ -63,6 +63,8 @@ class DeploymentSecretsTest {
         assertThat(Pem.readCertificate(locateSecrets("node-0-0").getCertificate()))
                 .isEqualTo(original);
         assertThat(locateSecrets("gateway").readBankToken(null)).isEqualTo(BANK_TOKEN);
+        assertThatThrownBy(() -> locateSecrets("gateway").readBankToken("retired-token"))
+                .hasMessageContainingAll("Copy that file from another gateway", "only the current provider's");
         Pem.readCertificate(locateSecrets("added").getCertificate())
                 .verify(Pem.readCertificate(locateSecrets("node-0-0").getAuthorityCertificate())
                         .getPublicKey());
