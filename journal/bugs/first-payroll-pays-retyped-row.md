@@ -16,3 +16,4 @@ The others follow when the shard answers, which the file needs anyway. Known acc
 
 **Tests.** `UnansweredCheckTest.paysNoRetypedRowAmongNewAccountsWhileItsEarlierSpellingIsUnavailable`. `defersOnlyRowWithUnavailableSpelling` replaces the rule's test, with the same four cases.
 The one that expected the unchecked row to be submitted now expects that only the 100 checked rows are.
+The delay is a known issue, which `submitsNewAccountWhileShardOfAnotherSpellingIsUnavailable` shows.

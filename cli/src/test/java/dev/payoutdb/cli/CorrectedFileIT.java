@@ -158,19 +158,22 @@ class CorrectedFileIT extends AbstractCommandTest {
                         "fixed-c,e5,10001111,\"LEE, Ann\",9.75:wrong-1",
                         "fixed-d,new-d,10001111,Ann Lee,9.75:wrong-1",
                         "fixed-e,new-e,10001111,A. Lee,9.50:wrong-1",
-                        "fixed-f,new-f,10002222,Bob Ray,7.00:wrong-[23]")
+                        "fixed-f,new-f,10002222,Bob Ray,7.00:wrong-[23]",
+                        "fixed-g,e6,10001111,Ann Lee,9.50:wrong-1")
                 .map(testCase -> () -> {
                     String[] rowAndKey = testCase.split(":", 2);
                     assertThat(runCommand(5, "pay", writePayees(rowAndKey[0] + "\n"), "--corrects=a")
                                     .errorOutput())
-                            .containsPattern("what the key " + rowAndKey[1] + " has paid");
+                            .containsPattern("what the key " + rowAndKey[1] + " has paid")
+                            .contains("If it is another worker's wage");
                 }));
         String path = writePayees("""
                 fixed-4,e5,10004444,Cy Lee,9.50
                 fixed-5,e4,10005555,Ann Lee,9.75
-                fixed-6,new,10001111,Di Fox,9.50
+                fixed-6,new,10001111,Di Lee,9.50
+                fixed-7,E7,10002222,Bob Ray,3.10
                 """);
-        assertThat(runCommand(0, "pay", path, "--corrects=a").output()).contains("3 new");
+        assertThat(runCommand(0, "pay", path, "--corrects=a").output()).contains("4 new");
     }
 
     @Test
@@ -183,6 +186,17 @@ class CorrectedFileIT extends AbstractCommandTest {
         runCommand(5, "pay", writePayees("fixed,new,10009999,Bob Ray,7.00\n"), "--corrects=a");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Rows are counted against the stopped wages of each account, and not of each holder",
+            withExceptions = AssertionError.class)
+    void refusesChangedTooLateWageUnderStoppedAccountIdOfSameHolder() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRunOfPayees();
+        String rows = "fixed-2,e7,10002222,Bob Ray,7.10\nfixed-7,e8,10002222,Bob Ray,3.00\n";
+        runCommand(5, "pay", writePayees(rows), "--corrects=a");
+    }
+
     private void cancelRunOfPayees() throws IOException {
         String paidRows = """
                 wrong-1,e1,10001111,Ann Lee,9.50
@@ -191,7 +205,12 @@ class CorrectedFileIT extends AbstractCommandTest {
                 """;
         runCommand(0, "pay", writePayees(paidRows), "--pay-run=a", "--wait");
         runCommand(4, "pay-run", "cancel", "a", "--reason=test", "--yes");
-        String stoppedRows = "wrong-4,e4,10004444,Cy Lee,9.50\nwrong-5,e5,10005555,Ann Lee,9.50\n";
+        String stoppedRows = """
+                wrong-4,e4,10004444,Cy Lee,9.50
+                wrong-5,e5,10005555,Ann Lee,9.50
+                wrong-6,e6,10001111,Ed Lee,9.50
+                wrong-7,e7,10002222,Bob Ray,3.00
+                """;
         runCommand(4, "pay", writePayees(paidRows + stoppedRows), "--pay-run=a", "--add-rows");
     }
 

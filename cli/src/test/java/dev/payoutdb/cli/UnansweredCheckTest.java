@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A check that gets no answer at first still decides what a command may send. */
 class UnansweredCheckTest {
@@ -163,6 +164,16 @@ class UnansweredCheckTest {
         payNewAccounts(200, "none");
 
         assertThat(writeCount).hasValue(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The available shards cannot tell a new worker from a retyped row",
+            withExceptions = AssertionError.class)
+    void submitsNewAccountWhileShardOfAnotherSpellingIsUnavailable() throws IOException {
+        payNewAccounts(1, "none");
+
+        assertThat(writeCount).hasValue(2);
     }
 
     /** The lower-case spelling of the last account is unavailable. Of the others, only {@code knownAccountId} has a payout. */

@@ -309,7 +309,7 @@ final class CancelledRuns {
                         .flatMap(spelling -> requireNonNull(histories.get(spelling)).stream())
                         // A row may have taken the ID of another worker, whose stopped wage does not account for it.
                         .filter(payout -> !isStopped(payout)
-                                || rows.stream().anyMatch(row -> PayeeIndex.hasSameBankNumbers(row.request(), payout)))
+                                || rows.stream().anyMatch(row -> PayeeIndex.hasSameDestination(row.request(), payout)))
                         .toList();
                 try {
                     List<String> cancelledRunKeys =
@@ -576,8 +576,13 @@ final class CancelledRuns {
                 ? "does this file correct the cancelled pay run %2$s? If so, %1$s Then leave such rows out, and pass --corrects %2$s. If they are new wages, pass --close-run %2$s, or --allow-repeated-wages if that run's corrected file is still to come."
                 : isUndecided
                         ? "its wage in the cancelled pay run %2$s may still be paid, or be stopped. Repeat pay-run cancel %2$s until no row is undecided."
-                        : "%s That is a wage of the cancelled pay run %s, which this file corrects. Remove the row. If it is a further amount, pay it in another run.";
-        return EarlierPayments.createRefusal(format.formatted(repetition, runId));
+                        : "%s That is a wage of the cancelled pay run %s, which this file corrects. Remove the row. If it is another worker's wage or a further amount, pay it in another run.";
+        String identification = payout.accountId().equals(row.request().accountId())
+                        && PayeeIndex.hasSameDestination(row.request(), payout)
+                ? ""
+                : " That payout has the account %s and may have other details, so first check that the worker is the same."
+                        .formatted(payout.accountId());
+        return EarlierPayments.createRefusal(format.formatted(repetition, runId) + identification);
     }
 
     /** Records the operator's statements once every row is committed. A failure only makes the next file ask again. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,10 @@ final class PayeeIndex {
     /** Fields that more accounts share identify none of them, and comparing each row with them all takes quadratic time. */
     private static final int MAX_MATCH_COUNT = 8;
 
-    /** With this many payouts of one bank, amount and word, 1% of the other workers who share the three also share the visible digits. */
-    private static final int MAX_WORD_PAYOUT_COUNT = 100;
+    /** An account of the run, with the canonical words of a holder. */
+    private record Account(String accountId, List<String> words) {}
 
-    /** The fields of a payout. The index stores only their hashes, because a run may have millions of payouts. */
+    /** The fields of a payout. The index stores their hashes, because a run may have millions of payouts. */
     private record Payee(String routingNumber, String digits, List<String> words, long amountMinor, String currency) {
         Payee(Destination destination, long amountMinor, String currency) {
             this(
@@ -66,7 +67,7 @@ final class PayeeIndex {
     }
 
     private final Set<String> accountIds = new ObjectOpenHashSet<>();
-    private final Long2ObjectMap<Set<String>> accountIdsByHash = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Set<Account>> accountsByHash = new Long2ObjectOpenHashMap<>();
     private final Long2IntOpenHashMap payoutCountsByWordHash = new Long2IntOpenHashMap();
 
     /** Call it for stopped payouts too, so that their workers are not taken for others. */
@@ -74,43 +75,73 @@ final class PayeeIndex {
         accountIds.add(accountId);
         if (destination != null) {
             Payee payee = new Payee(destination, amountMinor, currency);
-            Set<String> singleton = Set.of(accountId);
-            addAccountIds(payee.hashWage(), singleton);
-            addAccountIds(payee.hashHolder(), singleton);
+            Set<Account> singleton = Set.of(new Account(accountId, payee.words()));
+            addAccounts(payee.hashWage(), singleton);
+            addAccounts(payee.hashHolder(), singleton);
             payee.hashWords().forEach(wordHash -> {
                 payoutCountsByWordHash.addTo(wordHash, 1);
-                addAccountIds(payee.hashWithDigits(wordHash), singleton);
+                addAccounts(payee.hashWithDigits(wordHash), singleton);
             });
         }
     }
 
-    private void addAccountIds(long hash, Set<String> addedIds) {
-        accountIdsByHash.merge(
+    private void addAccounts(long hash, Set<Account> addedAccounts) {
+        accountsByHash.merge(
                 hash,
-                addedIds,
-                (ids, added) -> ids.size() > MAX_MATCH_COUNT ? ids : Set.copyOf(Sets.union(ids, added)));
+                addedAccounts,
+                (accounts, added) ->
+                        accounts.size() > MAX_MATCH_COUNT ? accounts : Set.copyOf(Sets.union(accounts, added)));
     }
 
     Set<String> getAccountIds() {
         return Collections.unmodifiableSet(accountIds);
     }
 
-    /** Returns the run's IDs that match the destination of {@code request} best, unless the request's own ID is among them. */
+    /** Returns the run's IDs that match the destination of {@code request} best, unless one of them spells the request's own. */
     Set<String> findOtherAccountIds(PayoutRequest request) {
         Payee payee = new Payee(request.destination(), request.amountMinor(), request.currency());
         if (payee.digits().equals(MASKED_DIGITS)) {
             return Set.of();
         }
-        Set<String> matches = accountIdsByHash.getOrDefault(
-                payee.hashWage(), accountIdsByHash.getOrDefault(payee.hashHolder(), Set.of()));
+        Set<Account> matches = accountsByHash.getOrDefault(
+                payee.hashWage(), accountsByHash.getOrDefault(payee.hashHolder(), Set.of()));
         if (matches.isEmpty()) {
             matches = payee.hashWords()
-                    .filter(wordHash -> payoutCountsByWordHash.get(wordHash) <= MAX_WORD_PAYOUT_COUNT)
-                    .mapToObj(wordHash -> accountIdsByHash.getOrDefault(payee.hashWithDigits(wordHash), Set.of()))
-                    .flatMap(Set::stream)
+                    .boxed()
+                    .flatMap(wordHash -> findAccountsByWord(payee, wordHash))
                     .collect(Collectors.toSet());
         }
-        return matches.size() > MAX_MATCH_COUNT || matches.contains(request.accountId()) ? Set.of() : matches;
+        Set<String> matchingIds = matches.stream().map(Account::accountId).collect(Collectors.toSet());
+        return matches.size() > MAX_MATCH_COUNT
+                        || matchingIds.stream()
+                                .anyMatch(id -> new IdentifierSpelling(request.accountId())
+                                        .isConfusableWith(new IdentifierSpelling(id)))
+                ? Set.of()
+                : matchingIds;
+    }
+
+    /** One word is enough only if no other payout of the bank and the amount has it. Otherwise the digits would match by chance. */
+    private Stream<Account> findAccountsByWord(Payee payee, long wordHash) {
+        return accountsByHash.getOrDefault(payee.hashWithDigits(wordHash), Set.of()).stream()
+                .filter(account -> payoutCountsByWordHash.get(wordHash) == 1
+                        || isAbbreviation(payee.words(), account.words())
+                        || isAbbreviation(account.words(), payee.words()));
+    }
+
+    /** Returns whether each of {@code words} is among {@code fullWords}, or is the initial of one. */
+    private static boolean isAbbreviation(List<String> words, List<String> fullWords) {
+        return words.stream()
+                .allMatch(word -> word.length() == 1 && Character.isLetter(word.charAt(0))
+                        ? fullWords.stream().anyMatch(fullWord -> fullWord.startsWith(word))
+                        : fullWords.contains(word));
+    }
+
+    /** Returns whether {@code payout} has the bank numbers of {@code request}, and its holder's words in any order. */
+    static boolean hasSameDestination(PayoutRequest request, Payout payout) {
+        Destination destination = payout.destination();
+        return destination != null
+                && hasSameBankNumbers(request, payout)
+                && listHolderWords(destination).equals(listHolderWords(request.destination()));
     }
 
     /** Returns whether {@code payout} has the routing number and the visible digits of {@code request}. */

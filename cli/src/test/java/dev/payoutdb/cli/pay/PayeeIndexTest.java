@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PayeeIndexTest {
     /** All workers share a bank, an amount and a surname, and 20 share each value of the visible digits. */
     @ParameterizedTest
-    @ValueSource(ints = {5_000, 100_000})
+    @ValueSource(ints = {2, 100, 5_000, 100_000})
     void matchesOnlyIndexedWorkersOfLargeFile(int indexedCount) {
         PayeeIndex index = new PayeeIndex();
         for (int worker = 0; worker < indexedCount; worker++) {
