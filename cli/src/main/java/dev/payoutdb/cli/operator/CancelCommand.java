@@ -19,6 +19,11 @@ public final class CancelCommand extends KeyActionCommand {
     }
 
     @Override
+    boolean stopsPayouts() {
+        return true;
+    }
+
+    @Override
     List<Result> performAction(PayoutdbClient client, List<String> idempotencyKeys) {
         return client.openSession().cancelPayouts(idempotencyKeys, reason.text);
     }

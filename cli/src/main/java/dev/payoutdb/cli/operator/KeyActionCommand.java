@@ -1,5 +1,8 @@
 package dev.payoutdb.cli.operator;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.payoutdb.cli.csv.CsvOptions;
@@ -15,6 +18,7 @@ import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.cli.support.TotalsBuilder;
+import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
@@ -30,6 +34,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +43,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -53,6 +60,14 @@ abstract class KeyActionCommand extends OperatorCommand {
     private static final int BATCH_SIZE = 1_000;
     private static final int CONCURRENT_BATCH_COUNT = 8;
     private static final int MAX_SHOWN_COUNT = 20;
+
+    /** Keeps a detail within the limit of {@link DataOutput#writeUTF}. */
+    private static final int MAX_DETAIL_LENGTH = 20_000;
+
+    /** How long the lookups for an unavailable shard may delay the cancellations on the other shards. */
+    private static final Duration MAX_LOOKUP_DELAY = Duration.ofSeconds(10);
+
+    private final RetrySchedule retrySchedule = new RetrySchedule();
 
     @Parameters(paramLabel = "KEY", description = "Idempotency keys.")
     private List<String> keys = new ArrayList<>();
@@ -85,6 +100,13 @@ abstract class KeyActionCommand extends OperatorCommand {
     /** {@code result} is the past tense of the action, or an error's code. */
     record KeyResult(String idempotencyKey, String result, String detail) {}
 
+    /** A row whose last attempt failed transiently with {@code failure}. */
+    private record OpenRow(KeyFile.Row row, KeyResult failure) {}
+
+    private interface RowSource {
+        List<KeyFile.Row> readRows(int maxCount) throws IOException;
+    }
+
     record Report(
             boolean dryRun,
             List<Total> selected,
@@ -112,6 +134,30 @@ abstract class KeyActionCommand extends OperatorCommand {
     /** Returns whether {@link #findStaleRowRefusal} may refuse a payout, which must then be read again just before the action. */
     boolean refusesStaleRows() {
         return false;
+    }
+
+    /** Returns whether the action stops unsent payouts, which may be paid while their keys wait for the retries of other keys. */
+    boolean stopsPayouts() {
+        return false;
+    }
+
+    /** Returns whether this class makes the retries, because the client's would block the file's later keys. */
+    private boolean retriesInPasses() {
+        return stopsPayouts() && keyFile != null;
+    }
+
+    private Duration getPassRetryTimeout() {
+        return retriesInPasses() ? getRetryTimeout() : Duration.ZERO;
+    }
+
+    @Override
+    protected final void configureClient(ClientOptions options) {
+        if (retriesInPasses()) {
+            options.setRetryTimeout(Duration.ZERO)
+                    .setEnforcesProxyDelay(true)
+                    .setFailureListener(createFailureListener()
+                            .andThen((_, retryAfter) -> retrySchedule.recordRetryAfter(retryAfter)));
+        }
     }
 
     @Override
@@ -190,11 +236,13 @@ abstract class KeyActionCommand extends OperatorCommand {
         BiConsumer<String, @Nullable Payout> keyConsumer =
                 (key, payout) -> consumer.accept(new KeyFile.Row(key, ResolutionFile.CURRENT_VERSION), payout);
         selection.ifPresent(payouts -> payouts.forEach(payout -> keyConsumer.accept(payout.idempotencyKey(), payout)));
-        lookUpKeys(client, keys, keyConsumer);
+        RetrySchedule.Backoff shardBackoff = retrySchedule.createBackoff(
+                isDryRun ? getPassRetryTimeout() : Comparators.min(getPassRetryTimeout(), MAX_LOOKUP_DELAY));
+        lookUpKeys(client, keys, shardBackoff, keyConsumer);
         if (keyFile != null) {
             KeyFile.readRows(keyFile, csv, allowsPartialExport, BATCH_SIZE, rows -> {
                 Iterator<KeyFile.Row> remaining = rows.iterator();
-                lookUpKeys(client, Lists.transform(rows, KeyFile.Row::idempotencyKey), (_, payout) -> {
+                lookUpKeys(client, Lists.transform(rows, KeyFile.Row::idempotencyKey), shardBackoff, (_, payout) -> {
                     KeyFile.Row row = remaining.next();
                     checkVersion(row, payout);
                     consumer.accept(row, payout);
@@ -214,9 +262,42 @@ abstract class KeyActionCommand extends OperatorCommand {
         }
     }
 
-    private static void lookUpKeys(
-            PayoutdbClient client, List<String> idempotencyKeys, BiConsumer<String, @Nullable Payout> consumer) {
-        List<Result> results = client.openSession().lookUpPayouts(idempotencyKeys);
+    /** Consecutive calls share the timeout of {@code shardBackoff} until one has no transient error. */
+    private List<Result> lookUpWithRetries(
+            PayoutdbClient client, List<String> idempotencyKeys, RetrySchedule.Backoff shardBackoff) {
+        RetrySchedule.Backoff routerBackoff = retrySchedule.createBackoff(getPassRetryTimeout());
+        List<Result> results = new ArrayList<>(client.openSession().lookUpPayouts(idempotencyKeys));
+        while (true) {
+            List<Integer> openIndexes = IntStream.range(0, results.size())
+                    .filter(index -> hasError(results.get(index), Problem::isTransient))
+                    .boxed()
+                    .toList();
+            if (openIndexes.isEmpty()) {
+                shardBackoff.resetTimeout();
+                return results;
+            }
+            boolean isUnanswered = results.stream().anyMatch(result -> hasError(result, Problem::isUnanswered));
+            if (!(isUnanswered ? routerBackoff : shardBackoff).awaitRetry()) {
+                return results;
+            }
+            Iterator<Result> retryResults = client.openSession()
+                    .lookUpPayouts(
+                            openIndexes.stream().map(idempotencyKeys::get).toList())
+                    .iterator();
+            openIndexes.forEach(index -> results.set(index, retryResults.next()));
+        }
+    }
+
+    private static boolean hasError(Result result, Predicate<Problem> condition) {
+        return result.error() != null && condition.test(result.error());
+    }
+
+    private void lookUpKeys(
+            PayoutdbClient client,
+            List<String> idempotencyKeys,
+            RetrySchedule.Backoff shardBackoff,
+            BiConsumer<String, @Nullable Payout> consumer) {
+        List<Result> results = lookUpWithRetries(client, idempotencyKeys, shardBackoff);
         for (int index = 0; index < results.size(); index++) {
             Problem error = results.get(index).error();
             if (error != null && List.of("not_found", "invalid_request").contains(error.code())) {
@@ -233,6 +314,7 @@ abstract class KeyActionCommand extends OperatorCommand {
         }
     }
 
+    /** Attempts every key once before it retries any, and gives up when no key has got a final result for the retry timeout. */
     private void actOnKeys(
             PayoutdbClient client,
             SpillFile<KeyFile.Row> selectedKeys,
@@ -242,36 +324,76 @@ abstract class KeyActionCommand extends OperatorCommand {
             throws IOException, InterruptedException {
         reportOutput.write((CsvCells.BYTE_ORDER_MARK + CsvCells.formatRow(KeyColumn.NAME, "result", "detail"))
                 .getBytes(StandardCharsets.UTF_8));
+        RetrySchedule.Backoff backoff = retrySchedule.createBackoff(getPassRetryTimeout());
+        SpillFile<OpenRow> openRows = sendPass(client, selectedKeys::readNext, backoff, report, reportOutput, progress);
+        try {
+            while (!openRows.readNext(1).isEmpty() && backoff.awaitRetry()) {
+                try (SpillFile<OpenRow> rows = openRows) {
+                    rows.rewind();
+                    RowSource source = maxCount -> Lists.transform(rows.readNext(maxCount), OpenRow::row);
+                    openRows = sendPass(client, source, backoff, report, reportOutput, progress);
+                }
+            }
+            openRows.rewind();
+            for (List<OpenRow> batch = openRows.readNext(BATCH_SIZE);
+                    !batch.isEmpty();
+                    batch = openRows.readNext(BATCH_SIZE)) {
+                for (OpenRow open : batch) {
+                    recordResult(open.failure(), ExitCodes.UNAVAILABLE, report, reportOutput);
+                }
+            }
+        } finally {
+            openRows.close();
+        }
+    }
+
+    /** Records the final results, and returns the rows that failed transiently. */
+    private SpillFile<OpenRow> sendPass(
+            PayoutdbClient client,
+            RowSource source,
+            RetrySchedule.Backoff backoff,
+            Report report,
+            OutputStream reportOutput,
+            Progress progress)
+            throws IOException, InterruptedException {
+        SpillFile<OpenRow> openRows = new SpillFile<>(new OpenRowCodec());
         int roundSize = BATCH_SIZE * CONCURRENT_BATCH_COUNT;
-        for (List<KeyFile.Row> round = selectedKeys.readNext(roundSize);
+        for (List<KeyFile.Row> round = source.readRows(roundSize);
                 !round.isEmpty();
-                round = selectedKeys.readNext(roundSize)) {
-            Iterator<String> roundKeys =
-                    Lists.transform(round, KeyFile.Row::idempotencyKey).iterator();
+                round = source.readRows(roundSize)) {
+            Iterator<KeyFile.Row> roundRows = round.iterator();
             for (Result result : Iterables.concat(Tasks.runAll(
                     Lists.partition(round, BATCH_SIZE),
                     CONCURRENT_BATCH_COUNT,
                     batch -> actOnUnchangedRows(client, batch)))) {
+                KeyFile.Row row = roundRows.next();
                 Problem error = result.error();
-                KeyResult row = error == null
-                        ? describeSuccess(roundKeys.next(), result.getOrThrow())
-                        : new KeyResult(roundKeys.next(), error.code(), error.detail());
-                if (error != null) {
-                    exitCode = Math.max(exitCode, error.isTransient() ? ExitCodes.UNAVAILABLE : ExitCodes.ATTENTION);
+                KeyResult keyResult = error == null
+                        ? describeSuccess(row.idempotencyKey(), result.getOrThrow())
+                        : new KeyResult(row.idempotencyKey(), error.code(), error.detail());
+                if (error != null && error.isTransient()) {
+                    openRows.append(new OpenRow(row, keyResult));
+                } else {
+                    recordResult(keyResult, error == null ? ExitCodes.OK : ExitCodes.ATTENTION, report, reportOutput);
+                    backoff.resetTimeout();
+                    progress.advance(1);
                 }
-                report.counts().merge(row.result(), 1L, Long::sum);
-                List<KeyResult> shown = error == null ? report.successes() : report.failures();
-                if (shown.size() < MAX_SHOWN_COUNT) {
-                    shown.add(row);
-                }
-                reportOutput.write(CsvCells.formatRow(
-                                CsvCells.quoteText(row.idempotencyKey()),
-                                row.result(),
-                                CsvCells.quoteText(row.detail()))
-                        .getBytes(StandardCharsets.UTF_8));
             }
-            progress.advance(round.size());
         }
+        return openRows;
+    }
+
+    private void recordResult(KeyResult row, int rowExitCode, Report report, OutputStream reportOutput)
+            throws IOException {
+        exitCode = Math.max(exitCode, rowExitCode);
+        report.counts().merge(row.result(), 1L, Long::sum);
+        List<KeyResult> shown = rowExitCode == ExitCodes.OK ? report.successes() : report.failures();
+        if (shown.size() < MAX_SHOWN_COUNT) {
+            shown.add(row);
+        }
+        reportOutput.write(CsvCells.formatRow(
+                        CsvCells.quoteText(row.idempotencyKey()), row.result(), CsvCells.quoteText(row.detail()))
+                .getBytes(StandardCharsets.UTF_8));
     }
 
     /** A payout may have changed while the question was open, or while its shard was unavailable. */
@@ -317,6 +439,23 @@ abstract class KeyActionCommand extends OperatorCommand {
                     > report.failures().size() + report.successes().size()) {
                 terminal.printNote("Not every key is shown. --report F lists all. Running the command again is safe.");
             }
+        }
+    }
+
+    private static final class OpenRowCodec implements SpillFile.Codec<OpenRow> {
+        private final KeyCodec keyCodec = new KeyCodec();
+
+        @Override
+        public void write(DataOutput output, OpenRow open) throws IOException {
+            keyCodec.write(output, open.row());
+            output.writeUTF(open.failure().result());
+            output.writeUTF(Ascii.truncate(Strings.nullToEmpty(open.failure().detail()), MAX_DETAIL_LENGTH, "..."));
+        }
+
+        @Override
+        public OpenRow read(DataInput input) throws IOException {
+            KeyFile.Row row = keyCodec.read(input);
+            return new OpenRow(row, new KeyResult(row.idempotencyKey(), input.readUTF(), input.readUTF()));
         }
     }
 

@@ -22,6 +22,11 @@ public final class WriteOffCommand extends KeyActionCommand {
     }
 
     @Override
+    boolean stopsPayouts() {
+        return true;
+    }
+
+    @Override
     List<Result> performAction(PayoutdbClient client, List<String> idempotencyKeys) {
         return client.createOperatorClient().writeOffPayouts(idempotencyKeys, reason.text);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import dev.payoutdb.client.ClientOptions;
+import dev.payoutdb.client.model.Problem;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -138,10 +140,13 @@ public abstract class ClientCommand implements Callable<Integer> {
 
     /** Gives {@code options} the retry timeout. A command that may wait for long prints the cause meanwhile. */
     protected final ClientOptions configureRetries(ClientOptions options) {
-        if (getRetryTimeout().toSeconds() > SHORT_RETRY_TIMEOUT_SECONDS) {
-            options.setFailureListener(new RetryNotes(getTerminal()));
-        }
-        return options.setRetryTimeout(getRetryTimeout());
+        return options.setFailureListener(createFailureListener()).setRetryTimeout(getRetryTimeout());
+    }
+
+    protected final BiConsumer<Problem, Duration> createFailureListener() {
+        return getRetryTimeout().toSeconds() > SHORT_RETRY_TIMEOUT_SECONDS
+                ? new RetryNotes(getTerminal())
+                : (_, _) -> {};
     }
 
     protected final String readToken(@Nullable Path file, String option, String variable) throws IOException {
