@@ -176,7 +176,8 @@ public final class PayCommand extends ClientCommand {
         ReceiptLogWait receiptLogWait =
                 new ReceiptLogWait(terminal, hasRetryTimeoutOption() ? Duration.ZERO : ReceiptLogWait.DEFAULT_TIMEOUT);
         if (client != null && options.payRun != null && problems.getCount() == 0) {
-            receiptLogWait.awaitProbe(client.openSession().openPayRun(options.payRun)::getManifestStatus);
+            receiptLogWait.awaitProbe(
+                    client.openSession().openPayRun(options.payRun)::getManifestStatus, getRetryTimeout(), routerDelay);
         }
         if (clientOptions != null && problems.getCount() == 0) {
             payroll.getEarlierPayments().getCancelledRuns().verifyNamedRuns(() -> createRetryingClient(clientOptions));

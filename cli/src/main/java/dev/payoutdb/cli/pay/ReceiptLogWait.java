@@ -1,5 +1,6 @@
 package dev.payoutdb.cli.pay;
 
+import com.google.common.collect.Comparators;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Problem;
@@ -39,18 +40,27 @@ final class ReceiptLogWait {
         return true;
     }
 
-    /** Repeats {@code probe} until it succeeds or fails for another cause, which the request after it then meets. */
-    void awaitProbe(Runnable probe) throws InterruptedException {
+    /**
+     * Repeats {@code probe} until it succeeds, or fails with an error that the request after it then meets. Other transient errors
+     * may hide the wait, as while a router is down, so they are thrown only after they have lasted for {@code retryTimeout}.
+     */
+    void awaitProbe(Runnable probe, Duration retryTimeout, RouterDelay routerDelay) throws InterruptedException {
+        long retryStartNanos = System.nanoTime();
         while (true) {
             try {
                 probe.run();
                 return;
             } catch (PayoutdbException error) {
-                if (!extendsTimeout(error.getProblem())) {
+                if (extendsTimeout(error.getProblem())) {
+                    retryStartNanos = System.nanoTime();
+                } else if (!error.getProblem().isTransient() || System.nanoTime() - deadlineNanos >= 0) {
                     return;
+                } else if (System.nanoTime() + routerDelay.getRemainingDelay().toNanos() - retryStartNanos
+                        >= retryTimeout.toNanos()) {
+                    throw error;
                 }
             }
-            Thread.sleep(RETRY_DELAY);
+            Thread.sleep(Comparators.max(RETRY_DELAY, routerDelay.getRemainingDelay()));
         }
     }
 }
