@@ -2,17 +2,21 @@ package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Progress;
+import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,9 @@ final class SettlementWaiter {
     private static final int BATCH_SIZE = 2_000;
     private static final int CONCURRENCY = 4;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** A stall is the timeout, divided by this number, without a result for any of the polled rows. */
+    private static final int STALLS_PER_TIMEOUT = 10;
 
     /** {@code key} is the row's own, or that of a replacement. */
     private record OpenRow(PayrollRow row, String key) {}
@@ -45,20 +52,46 @@ final class SettlementWaiter {
     Map<String, Map<String, Sum>> awaitSettlement(Payroll payroll, Progress progress)
             throws IOException, InterruptedException {
         payroll.rewindRows();
-        Tasks.processBatches(() -> payroll.readRows(BATCH_SIZE), CONCURRENCY, batch -> {
-            List<OpenRow> openRows = pollRows(batch.stream()
-                    .map(row -> new OpenRow(row, row.request().idempotencyKey()))
-                    .toList());
-            while (!openRows.isEmpty()) {
-                Thread.sleep(POLL_INTERVAL);
-                if (System.nanoTime() - lastProgressAtNanos >= timeout.toNanos()) {
-                    isTimedOut = true;
-                }
-                openRows = pollRows(openRows);
+        SpillFile<OpenRow> openRows = pollPass(
+                () -> payroll.readRows(BATCH_SIZE).stream()
+                        .map(row -> new OpenRow(row, row.request().idempotencyKey()))
+                        .toList(),
+                progress);
+        while (!openRows.readNext(1).isEmpty()) {
+            isTimedOut = System.nanoTime() - lastProgressAtNanos >= timeout.toNanos();
+            try (SpillFile<OpenRow> rows = openRows) {
+                rows.rewind();
+                openRows = pollPass(() -> rows.readNext(BATCH_SIZE), progress);
             }
-            progress.advance(batch.size());
-        });
+        }
+        openRows.close();
         return sumsByResult;
+    }
+
+    /**
+     * Polls each batch until it is settled. After a stall it reads each remaining batch once, because later rows may have settled.
+     * Returns the rows that are still open, of which there are none after the timeout.
+     */
+    private SpillFile<OpenRow> pollPass(Tasks.BatchSource<OpenRow> source, Progress progress)
+            throws IOException, InterruptedException {
+        SpillFile<OpenRow> deferredRows = new SpillFile<>(new OpenRowCodec());
+        long startedAtNanos = System.nanoTime();
+        AtomicBoolean isStalled = new AtomicBoolean();
+        Tasks.processBatches(source, CONCURRENCY, batch -> {
+            List<OpenRow> openRows = pollRows(batch);
+            while (!openRows.isEmpty() && (isTimedOut || !isStalled.get())) {
+                Thread.sleep(POLL_INTERVAL);
+                openRows = pollRows(openRows);
+                long nowNanos = System.nanoTime();
+                if (Math.min(nowNanos - startedAtNanos, nowNanos - lastProgressAtNanos)
+                        >= timeout.toNanos() / STALLS_PER_TIMEOUT) {
+                    isStalled.set(true);
+                }
+            }
+            openRows.forEach(deferredRows::append);
+            progress.advance(batch.size() - openRows.size());
+        });
+        return deferredRows;
     }
 
     /** Returns the rows that are still open. */
@@ -116,5 +149,18 @@ final class SettlementWaiter {
             case UNCERTAIN -> "it may have reached the bank, and waits for a receipt or an operator";
             default -> "it did not settle within --wait-timeout";
         };
+    }
+
+    private static final class OpenRowCodec implements SpillFile.Codec<OpenRow> {
+        @Override
+        public void write(DataOutput output, OpenRow open) throws IOException {
+            PayrollRow.CODEC.write(output, open.row());
+            output.writeUTF(open.key());
+        }
+
+        @Override
+        public OpenRow read(DataInput input) throws IOException {
+            return new OpenRow(PayrollRow.CODEC.read(input), input.readUTF());
+        }
     }
 }
