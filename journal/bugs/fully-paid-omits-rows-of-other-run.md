@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](rejected-added-key-stays-missing.md) left every key of another run out of the manifest, whatever its payout's state.
 
-**Fix.** Such a key is left out only if its wage is paid, itself or through a replacement. Otherwise the file is refused before anything is recorded.
+**Fix.** Such a key is left out only if its wage is paid, itself or through a replacement. Otherwise the file is refused before anything is recorded. Since [a later fix](cancellation-omits-rows-outside-run.md), a paid one is refused too.
 
 **Rejected.** Recording the key. It can never get a payout in this run, so the run would never be fully paid.
 

@@ -12,7 +12,7 @@
 |---|---|
 | A replacement | Not recorded, because its original stays owed by itself. It is recorded if that original is owed outside the run. |
 | Its key has another wage's payout outside the run | The file is refused before anything is recorded. |
-| Its wage is paid in another run | Not recorded |
+| Its wage is paid in another run | Refused, since [a later fix](cancellation-omits-rows-outside-run.md) |
 | Its wage is in another run, and not paid | Refused, since [a later fix](fully-paid-omits-rows-of-other-run.md) |
 | Any other, such as one above `max_amount_usd` | Recorded. The run is rightly not fully paid until the row is corrected under its key. |
 

@@ -50,6 +50,30 @@ class CorrectedFileIT extends AbstractCommandTest {
     }
 
     @Test
+    void reportsRowsWhosePayoutsAreOutsideRun() {
+        startCluster(createOptions().setShardCount(2), "east");
+        assertAll(
+                () -> checkAddedRowOutsideRun("plain"),
+                () -> checkAddedRowOutsideRun("february", "--pay-run=feburary"),
+                this::checkReplayedRowOutsideRun,
+                this::checkRegisteredRowOutsideRun,
+                this::checkCorrectionOfRunWithMissingRow,
+                this::checkCorrectionOfInterruptedFile);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Release 0.6.0 did not record a row that another run had paid, so nothing links it to this run",
+            withExceptions = AssertionError.class)
+    void refusesPaidRowThatEarlierReleaseOmittedFromManifest() throws IOException {
+        startCluster(createOptions(), "east");
+        runCommand(0, "pay", writePayroll("wrong-1,w1,9.50\n"), "--pay-run=feburary", "--wait");
+        // This is the state that release 0.6.0 left after --add-rows with a file of both rows.
+        cancelRun("february", "wrong-2,w2,9.50\n", "");
+        assertRefusal("fixed-1,w1,9.50\n", "wrong-1", "--corrects=february");
+    }
+
+    @Test
     void recordsWhetherFileCorrectsRun() {
         startCluster(createOptions().setShardCount(2), "east");
         assertAll(
@@ -685,9 +709,73 @@ class CorrectedFileIT extends AbstractCommandTest {
         String rows = "wrong-r1,r1,9.50\nfixed-r2,r2,9.50\n";
         assertThat(runCommand(5, "pay", writePayroll(rows + "wrong-r3,r3,9.50\n"), "--pay-run=fixed-r", "--add-rows")
                         .errorOutput())
-                .contains("wrong-r3 belongs to the pay run r", "error: 1 of ");
-        runCommand(0, "pay", writePayroll(rows + "fixed-r3,r3,9.50\n"), "--pay-run=fixed-r", "--add-rows", "--wait");
+                .contains("wrong-r1 belongs to the pay run r", "wrong-r3 belongs to the pay run r", "error: 2 of ");
+        runCommand(0, "pay", writePayroll("fixed-r2,r2,9.50\nfixed-r3,r3,9.50\n"), "--pay-run=fixed-r", "--wait");
         runCommand(0, "pay-run", "show", "fixed-r");
+    }
+
+    /** {@code options} select the run of the first row's payout. */
+    private void checkAddedRowOutsideRun(String runId, String... options) throws IOException {
+        String paidRow = "%1$s-1,%1$s-1,9.50\n".formatted(runId);
+        runCommand(
+                0,
+                Stream.concat(Stream.of("pay", writePayroll(paidRow), "--wait"), Stream.of(options))
+                        .toArray(String[]::new));
+        String newRow = "%1$s-2,%1$s-2,9.50\n".formatted(runId);
+
+        assertThat(runCommand(5, "pay", writePayroll(paidRow + newRow), "--pay-run=" + runId, "--add-rows")
+                        .errorOutput())
+                .contains("row 2: its key " + runId + "-1 belongs to ", "error: 1 of ");
+
+        assertThat(client.openSession().findPayout(runId + "-2")).isEmpty();
+        runCommand(0, "pay", writePayroll(newRow), "--pay-run=" + runId, "--wait");
+        runCommand(0, "pay-run", "show", runId);
+    }
+
+    private void checkReplayedRowOutsideRun() throws IOException {
+        runCommand(0, "pay", writePayroll("pilot-1,pilot-1,9.50\n"), "--wait");
+        runCommand(0, "pay", writePayroll("pilot-2,pilot-2,9.50\n"), "--pay-run=pilot", "--wait");
+        String path = writePayroll("pilot-1,pilot-1,9.50\npilot-2,pilot-2,9.50\n");
+
+        assertThat(runCommand(4, "pay", path, "--pay-run=pilot", "--wait").errorOutput())
+                .contains("pilot-1 belongs to a payout in no pay run")
+                .doesNotContain("pilot-2");
+    }
+
+    /** The first attempt only registers the keys. The second lacks {@code --pay-run}, and pays one row. */
+    private void checkRegisteredRowOutsideRun() throws IOException {
+        client.openSession().openPayRun("partial").registerKeys(List.of("partial-1", "partial-2"), false);
+        runCommand(0, "pay", writePayroll("partial-1,partial-1,9.50\n"), "--wait");
+
+        assertThat(runCommand(4, "pay-run", "cancel", "partial", "--reason=test", "--yes")
+                        .output())
+                .contains("At least 2 rows of the run's files have no payout in it");
+        assertThat(runCommand(
+                                4,
+                                "pay",
+                                writePayroll("partial-1,partial-1,9.50\npartial-2,partial-2,9.50\n"),
+                                "--pay-run=partial")
+                        .errorOutput())
+                .contains("partial-1 belongs to a payout in no pay run");
+    }
+
+    private void checkCorrectionOfRunWithMissingRow() throws IOException {
+        client.openSession().openPayRun("missing").registerKeys(List.of("missing-1"), false);
+        runCommand(0, "pay", writePayroll("missing-1,missing-1,9.50\n"), "--wait");
+        client.openSession().openPayRun("missing").cancelPayRun("test");
+
+        assertThat(runCommand(5, "pay", writePayroll("repeated-wage,missing-1,9.50\n"), "--corrects=missing")
+                        .errorOutput())
+                .contains("pay run missing have no payout in it");
+        assertThat(client.openSession().findPayout("repeated-wage")).isEmpty();
+    }
+
+    private void checkCorrectionOfInterruptedFile() throws IOException {
+        client.openSession().openPayRun("unsent").registerKeys(List.of("unsent-1"), false);
+        client.openSession().openPayRun("unsent").cancelPayRun("test");
+        runCommand(4, "pay", writePayroll("unsent-1,unsent-1,9.50\n"), "--pay-run=unsent");
+        runCommand(0, "pay-run", "cancel", "unsent", "--reason=test", "--yes");
+        runCommand(0, "pay", writePayroll("corrected-wage,unsent-1,9.50\n"), "--corrects=unsent");
     }
 
     /** {@code accountId} is also the ID of the request's pay run. */

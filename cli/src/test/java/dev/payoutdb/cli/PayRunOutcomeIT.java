@@ -164,7 +164,8 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         payAddedRows(4, "added-2,2.00,\nadded-3,1.00,added-1\n");
         assertMissingCount(run, 0);
         payAddedRows(5, "added-4,4.00,\nfiles-1,5.00,\n");
-        payAddedRows(0, "added-4,4.00,\nfiles-1,1.00,\n");
+        payAddedRows(5, "added-4,4.00,\nfiles-1,1.00,\n");
+        payAddedRows(0, "added-4,4.00,\n");
         assertMissingCount(run, 0);
     }
 

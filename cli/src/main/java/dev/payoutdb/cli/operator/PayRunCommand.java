@@ -179,7 +179,7 @@ public final class PayRunCommand {
     @Command(
             name = "cancel",
             description =
-                    "Stop the run's unsent payouts, and all that it gets later. Exits with 4 if it was too late for one, or one is undecided.")
+                    "Stop the run's unsent payouts, and all that it gets later. Exits with 4 if it was too late for one, or one is undecided or missing.")
     static final class CancelRunCommand extends RunCommand {
         private static final int MAX_SHOWN_COUNT = 20;
 
@@ -216,7 +216,8 @@ public final class PayRunCommand {
             } else {
                 printResult(run, runClient, terminal);
             }
-            return run.countTooLate() + run.cancelledEarlierCount() + run.undecidedCount() == 0 && !run.mayOmitPayouts()
+            return run.countTooLate() + run.cancelledEarlierCount() + run.undecidedCount() + run.missingCount() == 0
+                            && !run.mayOmitPayouts()
                     ? ExitCodes.OK
                     : ExitCodes.ATTENTION;
         }
@@ -238,6 +239,11 @@ public final class PayRunCommand {
                 terminal.printLine(
                         "%s more were cancelled by their key before. Their reasons decide whether a corrected file may pay them: see the group cancelled_earlier in payoutdb pay-run export."
                                 .formatted(Text.formatCount(run.cancelledEarlierCount())));
+            }
+            if (run.missingCount() > 0) {
+                terminal.printLine(
+                        "At least %s rows of the run's files have no payout in it. They are unsent, or have a payout outside the run, which this command does not stop. Before you pay a corrected file, pay each of the run's files again under this ID, which sends nothing, and leave out the rows that it reports in another run or in none."
+                                .formatted(Text.formatCount(run.missingCount())));
             }
             if (run.mayOmitPayouts()) {
                 terminal.printLine(

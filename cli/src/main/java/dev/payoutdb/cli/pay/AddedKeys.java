@@ -9,7 +9,6 @@ import dev.payoutdb.client.model.ManifestStatus;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
-import dev.payoutdb.client.model.PayoutState;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -87,23 +86,10 @@ final class AddedKeys {
                             "invalid",
                             "its key %s belongs to a payout outside this pay run, with another account or amount"
                                     .formatted(request.idempotencyKey())));
-                } else if (stored != null
-                        && isInOtherRun(stored, payRun)
-                        && !PayoutChain.readChain(client, stored)
-                                .hasPayout(payout -> payout.state() == PayoutState.PAID)) {
+                } else if (stored != null && isOutsideRun(stored, payRun)) {
                     problems.add(new RowProblems.RowProblem(
-                            row.rowNumber(),
-                            request.idempotencyKey(),
-                            "invalid",
-                            "its key %s belongs to the pay run %s, where it is %s, so this run cannot pay it. If a cancellation has stopped that wage, give the row a new key. Otherwise remove the row."
-                                    .formatted(
-                                            request.idempotencyKey(),
-                                            stored.payRunId(),
-                                            stored.replacedBy() == null
-                                                    ? stored.state()
-                                                    : "replaced by " + stored.replacedBy())));
-                } else if ((stored != null && isInOtherRun(stored, payRun))
-                        || (request.replaces() != null && !isOwedOutsideRun(payouts.get(request.replaces()), payRun))) {
+                            row.rowNumber(), request.idempotencyKey(), "invalid", describeOutsideRun(stored)));
+                } else if (request.replaces() != null && !isOwedOutsideRun(payouts.get(request.replaces()), payRun)) {
                     omittedRowNumbers.set(Math.toIntExact(row.rowNumber()));
                 }
             }
@@ -122,8 +108,20 @@ final class AddedKeys {
                 .toList();
     }
 
-    private static boolean isInOtherRun(Payout payout, String payRun) {
-        return payout.payRunId() != null && !payRun.equals(payout.payRunId());
+    /**
+     * Returns whether {@code payout} is not in {@code payRun}, and a replay does not add it. A replay adds only a payout without a run
+     * that was rebuilt after a loss, or is from release 0.3.0. Those have no {@code submittedBy}.
+     */
+    static boolean isOutsideRun(Payout payout, String payRun) {
+        return payout.payRunId() == null ? payout.submittedBy() != null : !payRun.equals(payout.payRunId());
+    }
+
+    static String describeOutsideRun(Payout payout) {
+        return "its key %s belongs to %s, where it is %s, so this run can neither pay nor cancel it. If a cancellation has stopped that wage, give the row a new key. Otherwise remove the row, also from any corrected file."
+                .formatted(
+                        payout.idempotencyKey(),
+                        payout.payRunId() == null ? "a payout in no pay run" : "the pay run " + payout.payRunId(),
+                        payout.replacedBy() == null ? payout.state() : "replaced by " + payout.replacedBy());
     }
 
     private static boolean isSameWage(PayoutRequest request, Payout payout) {

@@ -242,7 +242,10 @@ final class CancelledRuns {
             try (PayoutdbClient client = clientFactory.get()) {
                 // Only a summary of all shards proves that the cancellation or a payout is missing.
                 PayRun run = findSummary(client, runId)
-                        .map(partial -> partial.cancellation() != null && !partial.mayOmitPayouts()
+                        .map(partial -> partial.cancellation() != null
+                                        && !partial.mayOmitPayouts()
+                                        && (partial.unavailableShards().isEmpty()
+                                                || !options.correctedRunIds.contains(runId))
                                 ? partial
                                 : client.openSession().openPayRun(runId).getSummary())
                         .filter(summary -> summary.cancellation() != null)
@@ -255,6 +258,12 @@ final class CancelledRuns {
                             ExitCodes.INVALID_INPUT,
                             "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing. If you have, pay this file without --corrects, which still refuses the too-late rows of an open run."
                                     .formatted(runId));
+                }
+                if (run.missingCount() > 0 && options.correctedRunIds.contains(runId)) {
+                    throw new CommandException(
+                            ExitCodes.INVALID_INPUT,
+                            "At least %d rows of the pay run %s have no payout in it, and may be paid outside it. First pay its files again under that ID, which sends nothing, and names such rows. If this error stays, remove those rows from this file, and pay it without --corrects, which still refuses the too-late rows of an open run. Nothing was sent."
+                                    .formatted(run.missingCount(), runId));
                 }
             }
         }

@@ -210,7 +210,7 @@ public final class PayCommand extends ClientCommand {
             terminal.printNote("Dry run: nothing was sent.");
             return ExitCodes.OK;
         }
-        try (RowResults results = new RowResults(problems)) {
+        try (RowResults results = new RowResults(problems, options.payRun)) {
             return sendPayroll(payroll, problems, results, client, clientOptions, receiptLogWait, checkError, terminal);
         }
     }

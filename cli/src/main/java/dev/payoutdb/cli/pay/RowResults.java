@@ -59,6 +59,7 @@ final class RowResults implements Closeable {
     }
 
     private final RowProblems problems;
+    private final @Nullable String payRun;
     private final Map<RowResult, Map<String, Sum>> totals = new EnumMap<>(RowResult.class);
     private final Map<Remark, Long> remarkCounts = new EnumMap<>(Remark.class);
 
@@ -70,8 +71,9 @@ final class RowResults implements Closeable {
     /** The committed rows whose remark needs attention. */
     private final SpillFile<RowProblems.RowProblem> unpaidRows = new SpillFile<>(RowProblems.CODEC);
 
-    RowResults(RowProblems problems) throws IOException {
+    RowResults(RowProblems problems, @Nullable String payRun) throws IOException {
         this.problems = problems;
+        this.payRun = payRun;
     }
 
     synchronized void add(PayrollRow row, Result result) {
@@ -81,7 +83,14 @@ final class RowResults implements Closeable {
             Payout payout = result.getOrThrow();
             rowResult = payout.replayed() ? RowResult.REPLAYED : RowResult.NEW;
             Remark remark = findRemark(payout);
-            if (remark == Remark.REPLACED) {
+            if (payout.replayed() && payRun != null && AddedKeys.isOutsideRun(payout, payRun)) {
+                // The manifest accepts every key that has a payout, in whichever run.
+                problems.add(new RowProblems.RowProblem(
+                        row.rowNumber(),
+                        payout.idempotencyKey(),
+                        payout.state().toString(),
+                        AddedKeys.describeOutsideRun(payout)));
+            } else if (remark == Remark.REPLACED) {
                 replacedRows.add(new ReplacedRow(row.rowNumber(), requireNonNull(payout.replacedBy())));
             } else if (remark != null) {
                 addRemark(row.rowNumber(), payout.idempotencyKey(), remark, result);
