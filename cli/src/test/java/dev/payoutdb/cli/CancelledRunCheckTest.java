@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The check of a corrected file with unavailable shards and long histories. The cancelled run is {@code jan}. */
 class CancelledRunCheckTest {
     private static final String CANCELLATION = "\"cancellation\": {\"actor\": \"a\", \"reason\": \"first\"}";
+    private static final String COMPLETE_CANCELLATION = CANCELLATION + ", \"cancelled\": true";
     private static final String CLOSURE = CANCELLATION + ", \"closures\": [{\"submitted_by\": \"a\"}]";
     private static final String PAID = "\"state\": \"paid\"";
     private static final String TOO_LATE = PAID + ", \"pay_run_id\": \"jan\"";
@@ -63,6 +64,16 @@ class CancelledRunCheckTest {
                 .runCommand("pay", writePayroll(List.of("late", "s1")), "--retry-timeout=0");
 
         assertThat(submittedAccountIds).containsExactlyInAnyOrder("late", "s1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--corrects=jan", "--close-run=jan"})
+    void refusesNamedRunWhoseCancellationMissedShard(String option) throws IOException {
+        CommandRun run = createRouter(() -> CANCELLATION + ", \"cancelled\": false")
+                .runCommand("pay", writePayroll(List.of("other")), option);
+
+        assertThat(submittedAccountIds).isEmpty();
+        assertThat(run.expectExit(5).errorOutput()).contains("Repeat pay-run cancel jan");
     }
 
     @Test
@@ -163,7 +174,7 @@ class CancelledRunCheckTest {
 
     @Test
     void refusesCorrectionOfRunThatMayOmitPayouts() throws IOException {
-        createRouter(() -> CANCELLATION + ", \"may_omit_payouts\": true")
+        createRouter(() -> COMPLETE_CANCELLATION + ", \"may_omit_payouts\": true")
                 .runCommand("pay", writePayroll(List.of("late")), "--corrects=jan")
                 .expectExit(5);
 
@@ -174,8 +185,8 @@ class CancelledRunCheckTest {
     void advisesNoRemovalOfUndecidedRow() throws IOException {
         addPayout("jan-late", "late", 950, TOO_LATE.replace("paid", "uncertain"));
 
-        CommandRun run =
-                createRouter(() -> CANCELLATION).runCommand("pay", writePayroll(List.of("late")), "--corrects=jan");
+        CommandRun run = createRouter(() -> COMPLETE_CANCELLATION)
+                .runCommand("pay", writePayroll(List.of("late")), "--corrects=jan");
 
         assertThat(run.expectExit(5).errorOutput()).contains("undecided").doesNotContain("Remove the row");
     }

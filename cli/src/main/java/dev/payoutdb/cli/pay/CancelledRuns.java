@@ -253,6 +253,12 @@ final class CancelledRuns {
                                 ExitCodes.INVALID_INPUT,
                                 "No cancelled pay run has the ID %s. Check the ID, or cancel that run first. Nothing was sent."
                                         .formatted(runId)));
+                if (run.unavailableShards().isEmpty() && !run.cancelled()) {
+                    throw new CommandException(
+                            ExitCodes.INVALID_INPUT,
+                            "The cancellation of the pay run %1$s has not reached every shard, so its rows can still be paid. Repeat pay-run cancel %1$s first. Nothing was sent."
+                                    .formatted(runId));
+                }
                 if (run.mayOmitPayouts() && options.correctedRunIds.contains(runId)) {
                     throw new CommandException(
                             ExitCodes.INVALID_INPUT,
