@@ -299,8 +299,18 @@ final class ReceiptLogFollower {
                                         provider,
                                         scans.awaitsOtherShards(provider) ? " by every other shard" : "",
                                         isBlocked ? "nothing is sent" : "returns and unexplained receipts are late"),
-                        "A long log takes time. Otherwise the gateways' logs say why the bank does not answer. Remove a bank that has closed the account from provider.retired.");
+                        "A long log takes time. Otherwise the gateways' logs say why the bank does not answer. "
+                                + getClosedAccountRemedy(provider));
             }
         });
+    }
+
+    private String getClosedAccountRemedy(String provider) {
+        boolean isRequiredByLedger = state.getLedgers().getOpen().stream()
+                .filter(ledger -> ledger.hasOpenAssumption() || (ledger.isForced() && !ledger.areReceiptsRead()))
+                .anyMatch(ledger -> state.getConfiguration().wasInForceSince(provider, ledger.getEndPosition()));
+        return isRequiredByLedger
+                ? "This bank was in force, so its log is needed even if no topology file lists it. If it has closed the account, it must serve the log once more, or you must serve a complete copy. See 'A closed bank account' in docs/deployment.md."
+                : "Remove a bank that has closed the account from provider.retired.";
     }
 }

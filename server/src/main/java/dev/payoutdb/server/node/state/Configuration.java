@@ -156,6 +156,14 @@ public final class Configuration {
         return getRecord().getForcedEpoch() >= forcedEpoch;
     }
 
+    /** Returns whether {@link #listBanksSince} has the bank of {@code provider} even if no topology file names it. */
+    public boolean wasInForceSince(String provider, long position) {
+        List<String> bank = listSameBank(provider);
+        return bank.contains(getProviderAt(position))
+                || stored.getProviderTermsList().stream()
+                        .anyMatch(term -> term.getFirstPosition() > position && bank.contains(term.getProvider()));
+    }
+
     /**
      * Returns one provider for each bank that may have got a batch after {@code position}, in this log or in a lost
      * continuation of it.
