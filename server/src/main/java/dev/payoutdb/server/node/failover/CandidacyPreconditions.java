@@ -45,6 +45,13 @@ final class CandidacyPreconditions {
         }
     }
 
+    void reportOldWitnessDisks(long witnessEndPosition, long committedPosition) {
+        recordBlocker(
+                "it has committed position=%d, but the witnesses' logs end at position=%d, so they seem to run on old disks"
+                        .formatted(committedPosition, witnessEndPosition),
+                "Keep the nodes' data. Stop the witnesses, and start them on their current disks. Only if those are lost, force a failover. See 'Damaged and foreign data' in the runbook.");
+    }
+
     void reportUnfinishedForcedEpoch(long forcedEpoch) {
         recordBlocker(
                 "the forced failover of epoch=%d has not completed, which rules out an ordinary failover"

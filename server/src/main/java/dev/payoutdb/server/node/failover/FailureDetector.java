@@ -324,15 +324,29 @@ public final class FailureDetector {
     }
 
     private void warnBehindEvidence(LogSummary evidence) {
-        if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS
-                && context.getMonotonicMs() - behindSinceMs >= WARNING_DELAY_MS
-                && !context.getState().getHeader().hasRestoredFrom()) {
+        if (context.getMonotonicMs() - behindSinceMs < WARNING_DELAY_MS
+                || context.getState().getHeader().hasRestoredFrom()) {
+            return;
+        }
+        if (host.suspectsPrimary() && isAheadOf(evidence)) {
+            preconditions.reportOldWitnessDisks(
+                    evidence.getEndPosition(), context.getCommitted().getPosition());
+        } else if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS) {
             warnedAtMs = context.getMonotonicMs();
             LOG.warn(
                     "Cannot start a candidacy: the witnesses' evidence after position={} does not continue this node's position={}. Start a node that is further ahead. A forced failover would lose the records in between.",
                     evidence.getBase().getPosition(),
                     context.getCommitted().getPosition());
         }
+    }
+
+    /** An abandoned history can be longer too, but has an earlier epoch. Empty witnesses may belong to a new cluster or a restore. */
+    private boolean isAheadOf(LogSummary evidence) {
+        long endPosition = evidence.getEndPosition();
+        LogPoint committed = context.getCommitted();
+        return endPosition > 0
+                && committed.getPosition() > endPosition
+                && committed.getEpoch() >= LogSummaries.getEpochAt(evidence, endPosition);
     }
 
     /**
