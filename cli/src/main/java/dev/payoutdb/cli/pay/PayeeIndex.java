@@ -131,7 +131,7 @@ final class PayeeIndex {
     /** Returns whether each of {@code words} is among {@code fullWords}, or is the initial of one. */
     private static boolean isAbbreviation(List<String> words, List<String> fullWords) {
         return words.stream()
-                .allMatch(word -> word.length() == 1 && Character.isLetter(word.charAt(0))
+                .allMatch(word -> (word.length() == 1 && Character.isLetter(word.charAt(0)))
                         ? fullWords.stream().anyMatch(fullWord -> fullWord.startsWith(word))
                         : fullWords.contains(word));
     }
