@@ -15,7 +15,7 @@ enum WriteRefusal {
             "Check the disks and the logs of the primary and its witnesses."),
     WITNESSES_FULL(
             "New payouts are refused, because the witnesses are full.",
-            "Start the stopped nodes. Restore the lagging region, or declare it lost: payoutdb site declare-lost"),
+            "Start the stopped nodes. If the shard has only one node left, add a second in the surviving region. Restore the lagging region, or declare it lost: payoutdb site declare-lost"),
     HISTORY_INCOMPLETE(
             "New payouts are refused until the bank's receipts are read and the key claims are rebuilt.",
             "See what the incident waits for: payoutdb ledger list --open"),

@@ -12,6 +12,7 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -426,6 +427,25 @@ class ForcedSelectionTest extends ForcedScenario {
         awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
         setBankConnected(true);
         confirmAndSignOff();
+    }
+
+    /** The witness restarts with a shortened log, and stops. With {@code isSeenIntact}, the target has seen its whole log before. */
+    @ParameterizedTest
+    @CsvSource({"true,true", "false,true", "true,false"})
+    void discardsAStoppedWitnessThatLostRecordsOnlyOnRequest(boolean isSeenIntact, boolean keepsDisk) {
+        Machine survivor = keepPayoutAtOneWitness(2);
+        cluster.runFor(isSeenIntact ? 8_000 : 0);
+        if (keepsDisk) {
+            flipBit(survivor, witnessedKey);
+            restart(survivor);
+        } else {
+            survivor.destroy();
+            survivor.start();
+        }
+        cluster.runFor(8_000);
+        survivor.crash();
+
+        assertRefusesForcedFailover();
     }
 
     @Test

@@ -100,7 +100,7 @@ public final class CommitLog implements StateListener {
                                             .filter(quorum::awaitsDiskSpace)
                                             .map(WitnessLink::getName)
                                             .toList())),
-                    "Start the shard's stopped nodes. Restore the lagging region, add disk space, or declare the region lost: payoutdb site declare-lost");
+                    "Start the shard's stopped nodes. If it has only one node left, add a second in the surviving region. Restore the lagging region, add disk space, or declare the region lost: payoutdb site declare-lost");
         }
     }
 

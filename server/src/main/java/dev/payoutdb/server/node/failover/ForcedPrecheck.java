@@ -136,7 +136,7 @@ final class ForcedPrecheck {
                         ? Optional.empty()
                         : selection
                                 .describeOmittedWitness(knownStatuses)
-                                .or(() -> selection.describeShortenedWitness(statuses)));
+                                .or(() -> selection.describeShortenedWitness(knownStatuses)));
     }
 
     private String getGroupToInstall() {

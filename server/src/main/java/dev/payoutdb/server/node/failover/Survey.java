@@ -13,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.FailureTimeouts;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
@@ -139,7 +140,9 @@ final class Survey {
 
     void observeStatus(String witness, WitnessStatus status, long askedAtMs) {
         if (status.getSilenceMs() >= SURVIVOR_SILENCE_MS) {
-            survivors.put(witness, status);
+            // In a survivor's status, the flag has the narrower meaning of a reply to a log_only query.
+            recordSurvivor(
+                    witness, status.toBuilder().clearEmptySinceReadmission().build());
         }
         if (context.getWitnesses(shardRecord.getWitnessGroup()).contains(witness)) {
             observations.merge(
@@ -167,7 +170,7 @@ final class Survey {
                         context.createMessage()
                                 .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
                         SURVIVOR_SILENCE_MS,
-                        reply -> survivors.put(
+                        reply -> recordSurvivor(
                                 witness,
                                 reply.getWitnessStatus().toBuilder()
                                         .setPromise(EpochGrant.newBuilder().setEpoch(knownEpoch))
@@ -175,6 +178,18 @@ final class Survey {
                         () -> {});
             }
         }
+    }
+
+    /** Keeps the longer log of one epoch, because a witness may have started on a damaged or an unmounted disk. */
+    private void recordSurvivor(String witness, WitnessStatus status) {
+        survivors.merge(
+                witness,
+                status,
+                (old, latest) ->
+                        old.getPromise().getEpoch() >= latest.getPromise().getEpoch()
+                                        && LogSummaries.BY_END.compare(old.getLog(), latest.getLog()) > 0
+                                ? old
+                                : latest);
     }
 
     /** Returns the last statuses, however old, of the witnesses that have outlived the primary of {@code epoch} or a later one. */

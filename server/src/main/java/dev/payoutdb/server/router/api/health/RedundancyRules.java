@@ -136,7 +136,7 @@ final class RedundancyRules {
                     name,
                     "The witness is at least %d%% full. Writes stop when two are full."
                             .formatted(critical ? WITNESS_CRITICAL_PERCENT : WITNESS_WARNING_PERCENT),
-                    "Start the stopped nodes. Restore the lagging region, or declare it lost: payoutdb site declare-lost");
+                    "Start the stopped nodes. If the shard has only one node left, add a second in the surviving region. Restore the lagging region, or declare it lost: payoutdb site declare-lost");
         }
     }
 
