@@ -14,4 +14,4 @@
 
 **Cost.** One more request to each bank, if there are several.
 
-**Test.** `InvalidReceiptTest.refusesTwoUrlsOfOneLog`.
+**Test.** `InvalidReceiptTest.refusesTwoUrlsOfOneLog`. `refusesTwoUrlsOfOneLogWithoutReceiptTimes` is expected to fail.

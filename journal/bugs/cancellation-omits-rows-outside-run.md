@@ -24,4 +24,4 @@ A payout that was rebuilt from a receipt, or is from 0.3.0, joins the run by its
 
 **What remains.** Where an earlier release left no trace, the stored state equals that of a file without the row, so no check can find it. Paying the run's file again names the row. A file without `--corrects` is not compared with payouts outside the run.
 
-**Tests.** `CorrectedFileIT`, in `reportsRowsWhosePayoutsAreOutsideRun`, and in `refusesPaidRowThatEarlierReleaseOmittedFromManifest`, which is expected to fail. `checkKeptKeyOfStoppedRow` and `PayRunOutcomeIT` expected a row that another run had paid to be accepted, and now expect its refusal.
+**Tests.** `CorrectedFileIT`, in `reportsRowsWhosePayoutsAreOutsideRun`, and in `refusesPaidRowThatEarlierReleaseOmittedFromManifest`, which is expected to fail. `checkKeptKeyOfStoppedRow` and `PayRunOutcomeIT` expected a row that another run had paid to be accepted, and now expect its refusal. `refusesUndeclaredFileThatRepeatsRowPaidOutsideRun` is expected to fail too. Its fix was not attempted: refusing every file that meets a run with a missing row would leave no way to pay the correction.

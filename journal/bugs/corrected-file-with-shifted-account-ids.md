@@ -27,4 +27,4 @@ was rejected by reading: the stopped wages of other batches are not loaded, so u
 a too-late wage with the same holder and bank numbers, which looks like a shifted row. The index also keeps each holder's name.
 
 **Tests.** `CorrectedFileIT.refusesTooLateWorkerUnderAnyAccountId` and `PayeeIndexTest`. Expected failures: `refusesTooLateWorkerWithOtherAccountIdAndBankNumbers` and
-`refusesChangedTooLateWageUnderStoppedAccountIdOfSameHolder`.
+`refusesChangedTooLateWageUnderStoppedAccountIdOfSameHolder`. `paysStoppedWageCorrectedToTooLateAmountOfSameHolder` is expected to fail too.

@@ -9,8 +9,8 @@ A rerun of the first command, as a scheduler makes after exit code 6, paid that 
 
 **Fix.** `--corrects` and `--close-run` refuse a run that a summary of all shards does not show as cancelled, and name the command to repeat.
 
-**Limit.** A file without either option is not refused for this reason.
+**Limit.** A file without either option is not refused for this reason, so the rerun can still pay twice. A fix was not attempted.
 
 **Cost.** None.
 
-**Test.** `CancelledRunCheckTest.refusesNamedRunWhoseCancellationMissedShard`.
+**Test.** `CancelledRunCheckTest.refusesNamedRunWhoseCancellationMissedShard`. `refusesUndeclaredCorrectionOfRunWhoseCancellationMissedShard` is expected to fail.

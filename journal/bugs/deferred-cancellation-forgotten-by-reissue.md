@@ -15,4 +15,6 @@ The payout was owed, and `reissue --all --include-declined` sent the cancelled r
 
 **Cost.** Such a payout stays owed until an operator decides.
 
-**Tests.** `FirstReadTest.reissuesNoCancelledPayoutWhosePaymentByAnEarlierSystemWasReturned`, and the test after it.
+**Still open.** `reissue --dry-run` counts it, because the API does not show that field. Adding it was not attempted.
+
+**Tests.** `FirstReadTest.reissuesNoCancelledPayoutWhosePaymentByAnEarlierSystemWasReturned`, and the test after it. `PayDuringFirstReadIT.omitsADeclinedPayoutWithADeferredCancellationFromADryRun` is expected to fail.

@@ -12,8 +12,8 @@
 The usual meaning of `empty_since_readmission` includes every new witness. A made-up range in `logs_after_damage` would be taken as evidence.
 
 **What remains.** A journal follows each write with another within 150 ms. If the process stops before that, damage in the write leaves the same bytes as a torn write, and [no format can tell them apart](../leads-of-witnesses.md#damage-in-a-journals-last-write-passes-as-a-torn-write).
-The candidacy does not repeat this check, so it misses a witness that first answers after the epoch is taken.
+The candidacy does not repeat this check, so it misses a witness that first answers after the epoch is taken. A fix was not attempted.
 
 **Cost.** An unreadable entry has no shard, so an idle shard can need the option for another shard's damage. Witnesses and nodes of 0.6.0 neither set nor read the field in this answer.
 
-**Tests.** In `ForcedSelectionTest`: `discardsTheDamagedLastChunkOfAWitnessOnlyOnRequest`. `discardsTheDamagedLastWriteOfACrashedWitnessOnlyOnRequest` is expected to fail.
+**Tests.** In `ForcedSelectionTest`: `discardsTheDamagedLastChunkOfAWitnessOnlyOnRequest`. `discardsTheDamagedLastWriteOfACrashedWitnessOnlyOnRequest` is expected to fail. So is `discardsADamagedWitnessThatFirstAnswersDuringTheCandidacyOnlyOnRequest`, whose control without damage is `copiesFromAWitnessThatFirstAnswersDuringTheCandidacy`.

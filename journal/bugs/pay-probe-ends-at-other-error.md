@@ -11,6 +11,6 @@
 **Rejected.** Repeating the registration instead would let `pay` check the file before the first read has ended, which the wait is meant to prevent.
 Going on to the check after the probe's timeout would double the time until `pay` reports a cluster that is down.
 
-**Cost.** While the manifest cannot be read, `pay` exits with 6 without the check of the rows against earlier payments. Without `--pay-run` there is no probe, so `--corrects` alone still has only the retry timeout.
+**Cost.** While the manifest cannot be read, `pay` exits with 6 without the check of the rows against earlier payments. Without `--pay-run` there is no probe. We expected `--corrects` alone to give up for that reason, but it reads only the summary of its run, which a shard answers during the wait. It paid its file in one trial on a new cluster and in one on a restarted cluster.
 
 **Test.** `PayManifestProbeTest`.

@@ -14,4 +14,4 @@ Adding the wall clock's jumps to the loop's clock was rejected. A step of the wa
 
 **Cost.** A native call for each reading of the clock.
 
-**Test.** `BootClockTest`, in a time namespace whose boot clock is ahead of its monotonic clock.
+**Test.** `BootClockTest`, in a time namespace whose boot clock is ahead of its monotonic clock. `ReadConsistencyTest.keepsToTheBudgetAfterAPauseThatStopsTheMonotonicClock` is expected to fail.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of a corrected file with unavailable shards and long histories. The cancelled run is {@code jan}. */
 class CancelledRunCheckTest {
@@ -74,6 +75,20 @@ class CancelledRunCheckTest {
 
         assertThat(submittedAccountIds).isEmpty();
         assertThat(run.expectExit(5).errorOutput()).contains("Repeat pay-run cancel jan");
+    }
+
+    /** The shard of {@code other} has neither the cancellation nor that row, so a rerun of the first file would pay it too. */
+    @Test
+    @ExpectedToFail(
+            value = "Only the runs of --corrects and --close-run are checked for a complete cancellation",
+            withExceptions = AssertionError.class)
+    void refusesUndeclaredCorrectionOfRunWhoseCancellationMissedShard() throws IOException {
+        addPayout("jan-s1", "s1", 950, STOPPED);
+
+        createRouter(() -> CANCELLATION + ", \"cancelled\": false")
+                .runCommand("pay", writePayroll(List.of("s1", "other")));
+
+        assertThat(submittedAccountIds).doesNotContain("other");
     }
 
     @Test

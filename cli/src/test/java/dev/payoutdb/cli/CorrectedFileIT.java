@@ -74,6 +74,24 @@ class CorrectedFileIT extends AbstractCommandTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Without --corrects, a file is compared only with the payouts in the run",
+            withExceptions = AssertionError.class)
+    void refusesUndeclaredFileThatRepeatsRowPaidOutsideRun() throws IOException {
+        startCluster(createOptions(), "east");
+        client.openSession().openPayRun("w2").registerKeys(List.of("wrong-1", "wrong-2"), false);
+        runCommand(0, "pay", writePayroll("wrong-1,w1,9.50\n"), "--wait");
+        client.openSession().openPayRun("w2").cancelPayRun("test");
+        client.openSession().submitPayout(createRequest("w2", "wrong-2", 950, null));
+
+        runCommand("pay", writePayroll("fixed-1,w1,9.50\nfixed-2,w2,9.75\n"));
+
+        assertThat(client.openSession().findPayout("fixed-1"))
+                .as("second payout of w1")
+                .isEmpty();
+    }
+
+    @Test
     void recordsWhetherFileCorrectsRun() {
         startCluster(createOptions().setShardCount(2), "east");
         assertAll(
@@ -219,6 +237,16 @@ class CorrectedFileIT extends AbstractCommandTest {
         cancelRunOfPayees();
         String rows = "fixed-2,e7,10002222,Bob Ray,7.10\nfixed-7,e8,10002222,Bob Ray,3.00\n";
         runCommand(5, "pay", writePayees(rows), "--corrects=a");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The row equals a too-late row of the same holder whose account ID has shifted",
+            withExceptions = AssertionError.class)
+    void paysStoppedWageCorrectedToTooLateAmountOfSameHolder() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRunOfPayees();
+        runCommand(0, "pay", writePayees("fixed-7,e7,10002222,Bob Ray,7.00\n"), "--corrects=a");
     }
 
     private void cancelRunOfPayees() throws IOException {

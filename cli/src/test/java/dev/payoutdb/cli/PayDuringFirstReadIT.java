@@ -1,8 +1,12 @@
 package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.client.ApiJson;
+import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.Ledger;
 import java.nio.file.Files;
@@ -10,22 +14,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a payroll while a new cluster waits for the bank's lag bound. */
 class PayDuringFirstReadIT extends AbstractCommandTest {
-    /** Returns a {@code pay} of the run january that waits for the first read. */
-    private CompletableFuture<CommandRun> startWaitingRun() throws Exception {
+    private void startClusterInFirstRead() {
         startCluster(
                 createOptions()
                         .putSetting(Setting.ASSUME_UNUSED_BANK, 0)
                         .putProviderSetting("visibility_delay_ms", "3600000"),
                 "east");
-        String file = Files.write(
+    }
+
+    private String writePayroll() throws Exception {
+        return Files.write(
                         directory.resolve("run.csv"),
                         List.of(
                                 "account_id,amount,currency,routing_number,account_number,holder_name",
                                 "w7,12.00,USD,011000015,987654321012,Ada Lovelace"))
                 .toString();
+    }
+
+    /** Returns a {@code pay} of the run january that waits for the first read. */
+    private CompletableFuture<CommandRun> startWaitingRun() throws Exception {
+        startClusterInFirstRead();
+        String file = writePayroll();
 
         CompletableFuture<CommandRun> run = CompletableFuture.supplyAsync(
                 () -> runCommand("pay", file, "--pay-run", "january"), Thread::startVirtualThread);
@@ -53,6 +66,42 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
         endFirstRead();
 
         assertThat(run.join().expectExit(ExitCodes.ATTENTION).errorOutput()).contains("cancelled, key january:w7");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A run's manifest cannot be read during the first read",
+            withExceptions = AssertionError.class)
+    void acceptsAPayRunDuringTheFirstRead() throws Exception {
+        startClusterInFirstRead();
+
+        runCommand(0, "pay", writePayroll(), "--pay-run=january", "--retry-timeout=10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The API does not show a deferred cancellation", withExceptions = AssertionError.class)
+    void omitsADeclinedPayoutWithADeferredCancellationFromADryRun() throws Exception {
+        startClusterInFirstRead();
+        PayoutRequest request = new PayoutRequest("wage", "w7", 1200, "USD", DESTINATION);
+        cluster.createProviderApi()
+                .put("/v1/settings", Map.of("visibility_delay_ms", 3_600_000, "decline_probability", 1))
+                .requireSuccess();
+        cluster.createProviderApi()
+                .post(
+                        "/v1/submissions",
+                        new ObjectMapper().readTree(ApiJson.encode(Map.of("payouts", List.of(request)))))
+                .requireSuccess();
+        client.openSession().submitPayout(request);
+        runCommand("cancel", "wage", "--reason=wrong file", "--yes", "--retry-timeout=5");
+        endFirstRead();
+        await().atMost(TIMEOUT)
+                .until(() -> runCommand("reissue", "wage", "--yes", "--json")
+                        .output()
+                        .contains("wrong file"));
+
+        CommandRun run = runCommand(0, "reissue", "--all", "--include-declined", "--dry-run", "--json");
+
+        assertThat(run.parseJson().get("selected")).isEmpty();
     }
 
     @Test

@@ -63,7 +63,7 @@ record AuditReport(
                     addRecord(addedSums, records.payout);
                 }
                 records.receipts.forEach(receipt -> addRecord(addedSums, receipt));
-                records.returns.forEach(bankReturn -> addReturn(records.getReturnedAmount(bankReturn)));
+                records.returns.forEach(bankReturn -> addReturn(records.getAmountForSums(bankReturn)));
                 records.listFindings().forEach(this::addFinding);
             }
             synchronized (this) {

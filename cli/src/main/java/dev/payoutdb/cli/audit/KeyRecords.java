@@ -90,6 +90,14 @@ final class KeyRecords {
                 bankReturn.currency().isEmpty() ? payment.currency() : bankReturn.currency());
     }
 
+    /** As {@link #getReturnedAmount}. The amount of a return that has neither a known receipt nor a currency is in the payout's currency. */
+    ReturnedAmount getAmountForSums(AuditRecord bankReturn) {
+        ReturnedAmount amount = getReturnedAmount(bankReturn);
+        return amount.currency().isEmpty() && amount.amountMinor() != 0 && payout != null
+                ? new ReturnedAmount(amount.amountMinor(), payout.currency())
+                : amount;
+    }
+
     private boolean isWholeReturn(AuditRecord bankReturn) {
         AuditRecord payment = selectReturnedReceipt(bankReturn);
         return getReturnedAmount(bankReturn).equals(new ReturnedAmount(payment.amountMinor(), payment.currency()));

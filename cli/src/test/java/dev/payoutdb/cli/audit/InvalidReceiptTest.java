@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code audit} against a scripted router and provider. The database has the one paid payout "a". */
 class InvalidReceiptTest {
@@ -230,6 +231,17 @@ class InvalidReceiptTest {
     }
 
     @Test
+    void sumsReturnOfAnUnknownReceiptWithoutCurrency() throws IOException {
+        String bankReturn =
+                formatKeylessReturn("r3", "r9").replace("{", "{\"idempotency_key\": \"a\", \"amount_minor\": 40, ");
+
+        JsonNode report = runAudit(List.of(VALID, bankReturn));
+
+        assertThat(report.findValuesAsText("kind")).containsExactly("differing_record");
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("40");
+    }
+
+    @Test
     void acceptsReturnInTheLogOfAnotherProvider() throws IOException {
         HttpServer retired = startServer(List.of(VALID));
         try {
@@ -271,6 +283,19 @@ class InvalidReceiptTest {
             assertThat(runAudit(List.of(receipt.replace("T09", "T10")), 4, option)
                             .findValuesAsText("kind"))
                     .containsExactly("duplicate");
+        } finally {
+            retired.stop(0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a time, the receipt equals a second payment by a bank that numbers its receipts alike",
+            withExceptions = AssertionError.class)
+    void refusesTwoUrlsOfOneLogWithoutReceiptTimes() throws IOException {
+        HttpServer retired = startServer(List.of(VALID));
+        try {
+            runCommand(List.of(VALID), formatRetiredOption(retired)).expectExit(2);
         } finally {
             retired.stop(0);
         }

@@ -470,9 +470,47 @@ class ForcedSelectionTest extends ForcedScenario {
         assertRefusesForcedFailover();
     }
 
+    @Test
+    void copiesFromAWitnessThatFirstAnswersDuringTheCandidacy() {
+        Machine survivor = keepPayoutAtOneWitness(2);
+
+        awaitPromotionAfter(() -> forceFailoverBeforeFirstAnswerOf(survivor));
+
+        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the check before the candidacy looks for a damaged last chunk",
+            withExceptions = AssertionError.class)
+    void discardsADamagedWitnessThatFirstAnswersDuringTheCandidacyOnlyOnRequest() {
+        runSetUp(() -> {
+            Machine survivor = keepPayoutAtOneWitness(2);
+            flipBit(survivor, witnessedKey);
+            forceFailoverBeforeFirstAnswerOf(survivor);
+        });
+
+        assertStartsNoEpoch();
+    }
+
+    /** Restarts {@code survivor}, and holds its packets until the request has passed the check before the candidacy. */
+    private void forceFailoverBeforeFirstAnswerOf(Machine survivor) {
+        PacketFilter delay = network.holdPackets(packet -> packet.involves(survivor.getName()));
+        restart(survivor);
+        cluster.runFor(5_000);
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        cluster.runFor(900);
+        delay.remove();
+    }
+
     /** Expects that a request without {@code discard_witness_records} starts no epoch. Afterward one has started in any case. */
     private void assertRefusesForcedFailover() {
         operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        assertStartsNoEpoch();
+    }
+
+    private void assertStartsNoEpoch() {
         cluster.runFor(TIMEOUT_MS);
         long epoch = getModel().getEpoch();
         runSetUp(() -> {

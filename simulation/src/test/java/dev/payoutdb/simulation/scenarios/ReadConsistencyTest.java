@@ -21,12 +21,16 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.NetworkNoise;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Results;
 import dev.payoutdb.simulation.workload.Session;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads stay within their token and their budget. The session checks each answer against the committed log. */
 class ReadConsistencyTest extends Scenario {
@@ -272,6 +276,39 @@ class ReadConsistencyTest extends Scenario {
             cluster.getMachines(Site.WEST).forEach(machine -> machine.getLoop().stepWallClock(stepMs));
             assertRefused(tryRead(createSession(), key, OptionalLong.of(1_000)));
         }
+    }
+
+    @Test
+    void keepsToTheBudgetAfterAPauseOfARegion() throws ReflectiveOperationException {
+        assertRefused(readAfterPauseOfWest(false));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A freshness proof ages only on the monotonic clock", withExceptions = AssertionError.class)
+    void keepsToTheBudgetAfterAPauseThatStopsTheMonotonicClock() throws ReflectiveOperationException {
+        assertRefused(readAfterPauseOfWest(true));
+    }
+
+    /** Reads, with a budget of 5 s, a payout that was written in the east 10 s before the end of the pause. */
+    private Result<?> readAfterPauseOfWest(boolean stopsClocks) throws ReflectiveOperationException {
+        runSetUp(() -> start(1));
+        cluster.runFor(2_000);
+        List<Machine> machines = cluster.getMachines(Site.WEST);
+        isolate(machines);
+        machines.forEach(machine -> machine.getLoop().setPaused(true));
+        long startNanos = cluster.getWorld().scheduler().getNowNanos();
+        PayoutRequest request = createRequest();
+        runSetUp(() -> write(clients.createSession(Site.EAST), request));
+        cluster.runFor(10_000);
+        long hiddenNanos = stopsClocks ? cluster.getWorld().scheduler().getNowNanos() - startNanos : 0;
+        // The simulation has no fault that stops a monotonic clock.
+        Field origin = SimulatedEventLoop.class.getDeclaredField("monotonicOriginNanos");
+        origin.setAccessible(true);
+        for (Machine machine : machines) {
+            origin.setLong(machine.getLoop(), origin.getLong(machine.getLoop()) - hiddenNanos);
+            machine.getLoop().setPaused(false);
+        }
+        return tryRead(createSession(), request.getIdempotencyKey(), OptionalLong.of(5_000));
     }
 
     @SeededTest
