@@ -11,9 +11,11 @@
 **A regression of the first version.** A model that tested it lost 20 of 20 payouts, where 0.6.0 had refused. The witness restarted with a damaged last chunk, and its shorter log
 replaced what the target had seen. Once the witness was stopped, nothing was left to refuse for. The target now keeps the longer log of an epoch, and remembers that a journal was damaged.
 
+The next tester left the witness running on an unmounted volume, and lost the payouts again, as 0.6.0 does: its current answer overrode the remembered one. The longer log now counts there too.
+
 **What remains.** A witness that has been silent since the loss, or since the target's restart, looks like a destroyed one. The only rule that covers it asks for the option whenever a witness is silent.
 That is every forced failover, so operators would always pass it, and it would also override the refusals that name real records.
 
 **Cost.** One query a second to each silent witness while a shard has no seal quorum.
 
-**Tests.** In `ForcedSelectionTest`: `waitsForASilentSurvivingWitnessThatHadRestarted` and `discardsAStoppedWitnessThatLostRecordsOnlyOnRequest`. `discardsAWitnessThatTheTargetNeverSawSurviveOnlyOnRequest` is expected to fail.
+**Tests.** In `ForcedSelectionTest`: `waitsForASilentSurvivingWitnessThatHadRestarted`, `discardsAStoppedWitnessThatLostRecordsOnlyOnRequest` and `discardsAWitnessThatRunsWithoutItsDiskOnlyOnRequest`. `discardsAWitnessThatTheTargetNeverSawSurviveOnlyOnRequest` is expected to fail.

@@ -449,6 +449,17 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @Test
+    void discardsAWitnessThatRunsWithoutItsDiskOnlyOnRequest() {
+        Machine survivor = keepPayoutAtOneWitness(2);
+        cluster.runFor(8_000);
+        survivor.destroy();
+        survivor.start();
+        cluster.runFor(8_000);
+
+        assertRefusesForcedFailover();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "Damage in a journal's last write cannot be told from a torn write",
             withExceptions = AssertionError.class)

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Map;
 import java.util.Optional;
@@ -104,7 +105,11 @@ final class ForcedPrecheck {
         }
         long elapsedMs = context.getMonotonicMs() - startedAtMs;
         Map<String, WitnessStatus> knownStatuses = new TreeMap<>(survivors);
-        knownStatuses.putAll(statuses);
+        // A survivor that has restarted without its volume answers with a shorter log.
+        statuses.forEach((witness, status) -> knownStatuses.merge(
+                witness,
+                status,
+                (old, latest) -> LogSummaries.BY_END.compare(old.getLog(), latest.getLog()) > 0 ? old : latest));
         Optional<String> refusal = findRefusal(knownStatuses);
         Optional<String> refusalWithoutSurvivors = findRefusal(statuses);
         if (elapsedMs > Candidacy.SURVIVOR_TIMEOUT_MS) {
