@@ -196,6 +196,25 @@ class CancelledRunCheckTest {
         assertThat(submittedAccountIds).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {", \"may_omit_payouts\": true", ", \"missing_count\": 1"})
+    void refusesRespelledTooLateRowOfRunWithMissingRows(String runFields) throws IOException {
+        addPayout("jan-late", "laTe_01", 950, TOO_LATE);
+        ScriptedRouter router = createRouter(() -> COMPLETE_CANCELLATION + runFields);
+        String path = writePayroll(List.of("LATE-1"));
+
+        assertThat(router.runCommand("pay", path, "--corrects=jan")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("keep --corrects and add --allow-missing-rows");
+        assertThat(createRouter(() -> COMPLETE_CANCELLATION + runFields)
+                        .runCommand("pay", path, "--corrects=jan", "--allow-missing-rows")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("what the key jan-late has paid");
+        assertThat(submittedAccountIds).isEmpty();
+    }
+
     @Test
     void advisesNoRemovalOfUndecidedRow() throws IOException {
         addPayout("jan-late", "late", 950, TOO_LATE.replace("paid", "uncertain"));

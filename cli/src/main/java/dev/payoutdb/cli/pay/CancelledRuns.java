@@ -259,16 +259,17 @@ final class CancelledRuns {
                             "The cancellation of the pay run %1$s has not reached every shard, so its rows can still be paid. Repeat pay-run cancel %1$s first. Nothing was sent."
                                     .formatted(runId));
                 }
-                if (run.mayOmitPayouts() && options.correctedRunIds.contains(runId)) {
+                boolean needsAllRows = options.correctedRunIds.contains(runId) && !options.allowsMissingRows;
+                if (run.mayOmitPayouts() && needsAllRows) {
                     throw new CommandException(
                             ExitCodes.INVALID_INPUT,
-                            "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing. If you have, pay this file without --corrects, which still refuses the too-late rows of an open run."
+                            "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing. If you have, keep --corrects and add --allow-missing-rows."
                                     .formatted(runId));
                 }
-                if (run.missingCount() > 0 && options.correctedRunIds.contains(runId)) {
+                if (run.missingCount() > 0 && needsAllRows) {
                     throw new CommandException(
                             ExitCodes.INVALID_INPUT,
-                            "At least %d rows of the pay run %s have no payout in it, and may be paid outside it. First pay its files again under that ID, which sends nothing, and names such rows. If this error stays, remove those rows from this file, and pay it without --corrects, which still refuses the too-late rows of an open run. Nothing was sent."
+                            "At least %d rows of the pay run %s have no payout in it, and may be paid outside it. First pay its files again under that ID, which sends nothing. Remove from this file the rows that are then reported in another run or in none. A rejected row is unpaid, so keep it. If this error stays, keep --corrects and add --allow-missing-rows. Nothing was sent."
                                     .formatted(run.missingCount(), runId));
                 }
             }

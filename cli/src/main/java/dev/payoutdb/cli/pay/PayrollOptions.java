@@ -51,6 +51,12 @@ final class PayrollOptions {
     boolean allowsRepeatedWages;
 
     @Option(
+            names = "--allow-missing-rows",
+            description =
+                    "Accept a run of --corrects that may lack rows. The file is still compared with the rows that the run has.")
+    boolean allowsMissingRows;
+
+    @Option(
             names = "--corrects",
             paramLabel = "ID",
             description =
