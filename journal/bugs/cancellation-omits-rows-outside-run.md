@@ -20,7 +20,7 @@ A payout that was rebuilt from a receipt, or is from 0.3.0, joins the run by its
 - Still accepting the kept key of a cancelled run's too-late row. The correction's own cancellation omits that row too, and nothing refuses it once `--close-run` has closed the first run.
 - Refusing only the affected rows under `--corrects`. The key lookup answers alike for a key of the manifest and for any key with a payout, so it cannot tell them from last month's wages.
 
-**Cost.** A corrected file must drop its too-late rows, even with their keys kept. A run that was cancelled after an interrupted `pay` needs its file paid again under its ID before `--corrects`. If a row stays missing, the corrected file must go without that option. With it, `pay` waits for every shard before it checks a row.
+**Cost.** A corrected file must drop its too-late rows, even with their keys kept. A run that was cancelled after an interrupted `pay` needs its file paid again under its ID before `--corrects`. If a row stays missing, the corrected file needs [another option](advice-drops-corrects.md). With `--corrects`, `pay` waits for every shard before it checks a row.
 
 **What remains.** Where an earlier release left no trace, the stored state equals that of a file without the row, so no check can find it. Paying the run's file again names the row. A file without `--corrects` is not compared with payouts outside the run.
 

@@ -13,3 +13,6 @@ Both remedies worked on real processes: the current disks, and a forced failover
 **Cost.** None.
 
 **Test.** `OldWitnessDisksTest`.
+
+**The first advice could lose payouts.** A model that tested it followed it while the only node with 20 payouts was stopped, and lost them. The advice now begins with starting every node.
+Withholding the condition until every node has reported would be safer, and was not attempted.

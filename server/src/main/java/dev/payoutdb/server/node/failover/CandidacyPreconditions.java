@@ -49,7 +49,7 @@ final class CandidacyPreconditions {
         recordBlocker(
                 "it has committed position=%d, but the witnesses' logs end at position=%d, so they seem to run on old disks"
                         .formatted(committedPosition, witnessEndPosition),
-                "Keep the nodes' data. Stop the witnesses, and start them on their current disks. Only if those are lost, force a failover. See 'Damaged and foreign data' in the runbook.");
+                "Keep the nodes' data, and first start every node of the shard, because a stopped one may have later payouts. If this stays, stop the witnesses, and start them on their current disks. Only if those are lost, force a failover. See 'Damaged and foreign data' in the runbook.");
     }
 
     void reportUnfinishedForcedEpoch(long forcedEpoch) {
