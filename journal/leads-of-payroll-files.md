@@ -38,5 +38,5 @@ the other differences, which were in holders' names. `cancel --file --dry-run` m
 ## Seen by a tester, and not changed
 
 - `pay` retries every 0.5 s although a proxy sends `Retry-After`.
-- `1234.5` and `12,34,56,789` pass as account numbers.
+- `12,34,56,789` passes as an account number. So did `1234.5`, until a [later fix](bugs/decimal-fraction-passes-as-account-number.md).
 - A repeated `reissue` exits with 0 although its replacement is declined. It prints that state.

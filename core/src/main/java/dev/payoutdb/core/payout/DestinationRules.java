@@ -60,7 +60,10 @@ public final class DestinationRules {
                             + DAY + "[-/.]" + DAY + "|(\\d{1,4}[-/. ]+)?" + MONTH
                             + "([-/., ]+\\d{1,4}){1,2}|\\d\\d?[-/. ]+" + MONTH + ")([ T]\\d\\d?:.*)?",
                     "is a date, as when a spreadsheet has converted a sort code"),
-            new Defect("\\d([.,]\\d+e\\+?|e\\+)\\d+", "is in scientific notation, so it has lost digits"));
+            new Defect("\\d([.,]\\d+e\\+?|e\\+)\\d+", "is in scientific notation, so it has lost digits"),
+            new Defect(
+                    "\\d+[.,]\\d\\d?",
+                    "is a decimal fraction, as when an amount is in the wrong column. Write a check digit after a hyphen."));
 
     private DestinationRules() {}
 
