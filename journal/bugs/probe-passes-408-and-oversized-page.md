@@ -14,6 +14,6 @@
 
 **Cost.** None.
 
-**Limit.** A maintenance page of over 1 MiB that has status 200 and is JSON still passes.
+**Limit.** A maintenance page of over 1 MiB that has status 200 and is JSON still passes. `isNotReadyWhileAnOversizedJsonMaintenancePageAnswers` shows it, and is expected to fail.
 
 **Tests.** In `LoadBalancerOutageTest`: `isNotReadyDuringAnOutage`, `isNotReadyWhileAnOversizedMaintenancePageAnswers` and `becomesReadyIfTheLogIgnoresTheLimitParameter`.

@@ -20,5 +20,6 @@ Four mock banks of the tests took every request with a body for a submission, an
 Repeating all three requests in every probe would find a 200, but only after a first submission, and one failed read would stop a working gateway. That was not tried.
 A bank without limit headers that rejects the probe's key never becomes ready. Accepting a rejected lookup would again pass any API that has a `data` list.
 `isNotReadyOnceAWebApplicationHasReplacedTheBank` and `becomesReadyAtABankWithoutLimitsThatRejectsTheProbeKey` showed both, until a [later fix](probe-trusts-a-replaced-server.md).
+The sandbox stays open, and no fix was attempted. `LoadBalancerOutageTest.isNotReadyIfTheLoadBalancerRoutesToASandbox` is expected to fail.
 
 **Tests.** In `HttpBankProviderTest`: `isNotReadyWhileAWebApplicationAnswersEveryGet`, `isNotReadyWhileAnUnknownServerThrottlesEveryRequest` and `becomesReadyAtABankWithoutLimitsThatThrottlesEverySecondRequest`.

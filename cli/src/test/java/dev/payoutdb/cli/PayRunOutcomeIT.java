@@ -164,17 +164,18 @@ class PayRunOutcomeIT extends AbstractCommandTest {
         payAddedRows(4, "added-2,2.00,\nadded-3,1.00,added-1\n");
         assertMissingCount(run, 0);
         payAddedRows(5, "added-4,4.00,\nfiles-1,5.00,\n");
-        payAddedRows(5, "added-4,4.00,\nfiles-1,1.00,\n");
+        assertThat(payAddedRows(5, "added-4,4.00,\nfiles-1,1.00,\n")).contains("belongs to the pay run files");
         payAddedRows(0, "added-4,4.00,\n");
         assertMissingCount(run, 0);
     }
 
-    private void payAddedRows(int expectedExitCode, String rows) throws IOException {
+    private String payAddedRows(int expectedExitCode, String rows) throws IOException {
         Path file = Files.writeString(
                 directory.resolve("added.csv"),
                 "idempotency_key,amount,replaces,account_id,currency,routing_number,account_number,holder_name\n"
                         + rows.replace("\n", ",worker,USD,011000015,000123456789,Zoë Example\n"));
-        runCommand(expectedExitCode, "pay", file.toString(), "--pay-run=added", "--add-rows");
+        return runCommand(expectedExitCode, "pay", file.toString(), "--pay-run=added", "--add-rows")
+                .errorOutput();
     }
 
     private void reportUndecidedRowsOfACancelledRun() throws Exception {

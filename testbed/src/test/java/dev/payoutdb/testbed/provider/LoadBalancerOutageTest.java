@@ -237,6 +237,29 @@ class LoadBalancerOutageTest extends AdapterFixture {
         assertThat(adapter.isReady()).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "It looks like a log that ignores limit=1", withExceptions = AssertionError.class)
+    void isNotReadyWhileAnOversizedJsonMaintenancePageAnswers() {
+        readBody = "{\"status\": \"maintenance\"}";
+        oversizedPaths = Set.of("/v1/receipts", "/v1/receipts/lookup");
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.isReady() || probeCount.get() > 1);
+        assertThat(adapter.isReady()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The API does not identify the bank or its environment",
+            withExceptions = AssertionError.class)
+    void isNotReadyIfTheLoadBalancerRoutesToASandbox() {
+        readBody = "{\"data\": [], \"receipts\": [], \"environment\": \"sandbox\"}";
+        connectToLoadBalancer(true);
+
+        await().until(() -> adapter.isReady() || probeCount.get() > 1);
+        assertThat(adapter.isReady()).isFalse();
+    }
+
     private void connectToLoadBalancer(boolean hasLimits) {
         servesLimits = hasLimits;
         replaceAdapter(loadBalancer.getAddress().getPort());
