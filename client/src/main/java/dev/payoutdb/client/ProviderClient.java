@@ -36,7 +36,7 @@ public final class ProviderClient implements AutoCloseable {
      * @param result {@code PAID} or {@code DECLINED}
      * @param invalidReason empty for a valid receipt. An invalid one has only its ID and its key, either of which may be empty.
      * @param isReturn whether the money of an earlier receipt came back. The result is then {@code DECLINED}. The fields that
-     *     a return does not echo are empty or 0.
+     *     a return does not echo are empty or 0, but see {@link #UNKNOWN_AMOUNT}.
      * @param receivedAt the provider's text, which may be empty
      * @param returnedReceiptId the receipt whose money came back, or empty
      */
@@ -51,6 +51,9 @@ public final class ProviderClient implements AutoCloseable {
             boolean isReturn,
             String receivedAt,
             String returnedReceiptId) {
+        /** The {@code amountMinor} of a return that lacks {@code amount_minor}, and has another field that may state an amount. */
+        public static final long UNKNOWN_AMOUNT = -1;
+
         /** Returns the time of the arrival, unless the provider gave none in RFC 3339. */
         public Optional<Instant> findReceivedAt() {
             try {

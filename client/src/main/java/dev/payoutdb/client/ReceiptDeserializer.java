@@ -22,6 +22,17 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
             .map(Currency::getCurrencyCode)
             .collect(Collectors.toUnmodifiableSet());
 
+    /** As in the gateway, any other field of a return may state an amount in the bank's own form. */
+    private static final Set<String> FIELDS_WITHOUT_AMOUNT = Set.of(
+            "receipt_id",
+            "result",
+            "returned_receipt_id",
+            "code",
+            "received_at",
+            "account_id",
+            "idempotency_key",
+            "replaces");
+
     @Override
     public Receipt deserialize(JsonParser parser, DeserializationContext context) throws IOException {
         if (!parser.isExpectedStartObjectToken()) {
@@ -37,9 +48,11 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
         String returnedReceiptId = "";
         long amountMinor = 0;
         boolean hasAmount = false;
+        boolean mayStateAmount = false;
         boolean isBroken = false;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
+            mayStateAmount |= !FIELDS_WITHOUT_AMOUNT.contains(name) && !parser.hasToken(JsonToken.VALUE_NULL);
             switch (name) {
                 case "receipt_id" -> receiptId = readText(parser);
                 case "idempotency_key" -> key = readText(parser);
@@ -68,7 +81,7 @@ final class ReceiptDeserializer extends JsonDeserializer<Receipt> {
                     receiptId,
                     key,
                     accountId,
-                    amountMinor,
+                    !hasAmount && mayStateAmount ? Receipt.UNKNOWN_AMOUNT : amountMinor,
                     CURRENCY_CODES.contains(currency) ? currency : "",
                     PayoutState.DECLINED,
                     "",

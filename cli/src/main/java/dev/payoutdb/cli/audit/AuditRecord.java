@@ -134,6 +134,10 @@ record AuditRecord(
                 && returnedReceiptId.equals(other.returnedReceiptId);
     }
 
+    boolean hasUnknownAmount() {
+        return amountMinor == ProviderClient.Receipt.UNKNOWN_AMOUNT;
+    }
+
     boolean isClosedUnpaid() {
         return state == PayoutState.DECLINED || state == PayoutState.CANCELLED;
     }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The result of an audit.
@@ -89,8 +90,9 @@ record AuditReport(
         }
 
         synchronized AuditReport build() {
-            List<Balance> balances = sums.keySet().stream()
-                    .map(Group::currency)
+            List<Balance> balances = Stream.concat(
+                            sums.keySet().stream().map(Group::currency), returnsByCurrency.keySet().stream())
+                    .filter(currency -> !currency.isEmpty())
                     .distinct()
                     .sorted()
                     .map(this::createBalance)

@@ -82,11 +82,17 @@ final class KeyRecords {
                 .findFirst();
     }
 
-    /** A return that states no amount or currency has that of the payment. */
+    /** A return of an unknown amount is whole only if it is the key's only return, and the database has recorded it. */
+    private boolean isAmountUnknown(AuditRecord bankReturn) {
+        return bankReturn.hasUnknownAmount() && !(returns.size() == 1 && payout != null && payout.isReturn());
+    }
+
+    /** A return that states no amount or currency has that of the payment. An unknown amount is 0. */
     ReturnedAmount getReturnedAmount(AuditRecord bankReturn) {
         AuditRecord payment = selectReturnedReceipt(bankReturn);
+        long amountMinor = bankReturn.amountMinor() > 0 ? bankReturn.amountMinor() : payment.amountMinor();
         return new ReturnedAmount(
-                bankReturn.amountMinor() == 0 ? payment.amountMinor() : bankReturn.amountMinor(),
+                isAmountUnknown(bankReturn) || payment.hasUnknownAmount() ? 0 : amountMinor,
                 bankReturn.currency().isEmpty() ? payment.currency() : bankReturn.currency());
     }
 
@@ -100,7 +106,9 @@ final class KeyRecords {
 
     private boolean isWholeReturn(AuditRecord bankReturn) {
         AuditRecord payment = selectReturnedReceipt(bankReturn);
-        return getReturnedAmount(bankReturn).equals(new ReturnedAmount(payment.amountMinor(), payment.currency()));
+        // Without its receipt, a return has no amount to differ from.
+        return payment.equals(bankReturn)
+                || getReturnedAmount(bankReturn).equals(new ReturnedAmount(payment.amountMinor(), payment.currency()));
     }
 
     /** As in the database, only one return of the whole amount undoes {@code receipt}. */
@@ -185,12 +193,14 @@ final class KeyRecords {
                 findings.add(new Finding(
                         Finding.Kind.DIFFERING_AMOUNT,
                         key,
-                        "%s, and receipt %s returned %s %s"
+                        "%s, and receipt %s returned %s"
                                 .formatted(
                                         describeReceipt(selectReturnedReceipt(bankReturn)),
                                         bankReturn.receiptId(),
-                                        Text.formatAmount(amount.amountMinor(), amount.currency()),
-                                        amount.currency())));
+                                        isAmountUnknown(bankReturn)
+                                                ? "an unknown amount: it has further fields, but no amount_minor"
+                                                : Text.formatAmount(amount.amountMinor(), amount.currency()) + " "
+                                                        + amount.currency())));
             }
         }
         if (returns.size() > Math.max(1, arrivalCount) && !key.isEmpty()) {

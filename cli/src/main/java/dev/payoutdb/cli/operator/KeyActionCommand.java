@@ -236,14 +236,19 @@ abstract class KeyActionCommand extends OperatorCommand {
         BiConsumer<String, @Nullable Payout> keyConsumer =
                 (key, payout) -> consumer.accept(new KeyFile.Row(key, ResolutionFile.CURRENT_VERSION), payout);
         selection.ifPresent(payouts -> payouts.forEach(payout -> keyConsumer.accept(payout.idempotencyKey(), payout)));
-        RetrySchedule.Backoff shardBackoff = retrySchedule.createBackoff(
-                isDryRun ? getPassRetryTimeout() : Comparators.min(getPassRetryTimeout(), MAX_LOOKUP_DELAY));
-        lookUpKeys(client, keys, shardBackoff, keyConsumer);
+        Duration lookupTimeout =
+                isDryRun ? getPassRetryTimeout() : Comparators.min(getPassRetryTimeout(), MAX_LOOKUP_DELAY);
+        RetrySchedule.Backoff shardBackoff = retrySchedule.createBackoff(lookupTimeout);
+        RetrySchedule.Backoff fallbackBackoff = retrySchedule.createBackoff(lookupTimeout);
+        consumeLookups(keys, lookUpWithRetries(client, keys, shardBackoff), keyConsumer);
         if (keyFile != null) {
             KeyFile.readRows(keyFile, csv, allowsPartialExport, BATCH_SIZE, rows -> {
+                List<String> rowKeys = new ArrayList<>(Lists.transform(rows, KeyFile.Row::idempotencyKey));
+                List<Result> results = lookUpWithRetries(client, rowKeys, shardBackoff);
+                applyFallbackKeys(client, rows, rowKeys, results, fallbackBackoff);
                 Iterator<KeyFile.Row> remaining = rows.iterator();
-                lookUpKeys(client, Lists.transform(rows, KeyFile.Row::idempotencyKey), shardBackoff, (_, payout) -> {
-                    KeyFile.Row row = remaining.next();
+                consumeLookups(rowKeys, results, (key, payout) -> {
+                    KeyFile.Row row = new KeyFile.Row(key, remaining.next().version());
                     checkVersion(row, payout);
                     consumer.accept(row, payout);
                 });
@@ -292,15 +297,43 @@ abstract class KeyActionCommand extends OperatorCommand {
         return result.error() != null && condition.test(result.error());
     }
 
-    private void lookUpKeys(
+    private static boolean isUnknownKey(Problem error) {
+        return List.of("not_found", "invalid_request").contains(error.code());
+    }
+
+    /** Replaces the elements of {@code rowKeys} and {@code results} whose key is unknown, unless the row's fallback key is too. */
+    private void applyFallbackKeys(
             PayoutdbClient client,
-            List<String> idempotencyKeys,
-            RetrySchedule.Backoff shardBackoff,
-            BiConsumer<String, @Nullable Payout> consumer) {
-        List<Result> results = lookUpWithRetries(client, idempotencyKeys, shardBackoff);
+            List<KeyFile.Row> rows,
+            List<String> rowKeys,
+            List<Result> results,
+            RetrySchedule.Backoff backoff) {
+        List<Integer> indexes = IntStream.range(0, rows.size())
+                .filter(index -> hasError(results.get(index), KeyActionCommand::isUnknownKey)
+                        && !rows.get(index).fallbackKey().equals(rowKeys.get(index)))
+                .boxed()
+                .toList();
+        if (indexes.isEmpty()) {
+            return;
+        }
+        List<String> fallbackKeys =
+                indexes.stream().map(index -> rows.get(index).fallbackKey()).toList();
+        Iterator<Result> fallbackResults =
+                lookUpWithRetries(client, fallbackKeys, backoff).iterator();
+        for (int index : indexes) {
+            Result result = fallbackResults.next();
+            if (!hasError(result, KeyActionCommand::isUnknownKey)) {
+                rowKeys.set(index, rows.get(index).fallbackKey());
+                results.set(index, result);
+            }
+        }
+    }
+
+    private static void consumeLookups(
+            List<String> idempotencyKeys, List<Result> results, BiConsumer<String, @Nullable Payout> consumer) {
         for (int index = 0; index < results.size(); index++) {
             Problem error = results.get(index).error();
-            if (error != null && List.of("not_found", "invalid_request").contains(error.code())) {
+            if (error != null && isUnknownKey(error)) {
                 throw new CommandException(
                         ExitCodes.NOT_FOUND,
                         "No payout has the key '%s'. Nothing was changed. If a restore or a forced failover has lost it, submit it again and then repeat this command, before you resume the outbox."

@@ -3,6 +3,7 @@ package dev.payoutdb.cli.operator;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.pay.PayrollKeys;
 import dev.payoutdb.cli.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,8 +13,15 @@ import java.util.function.Consumer;
 
 /** Reads the keys of an export, or of any other CSV file with the column {@code idempotency_key}. */
 final class KeyFile {
-    /** {@code version} is {@link ResolutionFile#CURRENT_VERSION} unless the file is an export. */
-    record Row(String idempotencyKey, long version) {
+    /**
+     * @param version {@link ResolutionFile#CURRENT_VERSION} unless the file is an export
+     * @param fallbackKey what the cell means if no payout has {@code idempotencyKey}. For most cells the two are equal.
+     */
+    record Row(String idempotencyKey, long version, String fallbackKey) {
+        Row(String idempotencyKey, long version) {
+            this(idempotencyKey, version, idempotencyKey);
+        }
+
         boolean isStale(long storedVersion) {
             return version != ResolutionFile.CURRENT_VERSION && version != storedVersion;
         }
@@ -27,20 +35,22 @@ final class KeyFile {
             throws IOException {
         try (CsvInput input = new CsvInput(path, options, List.of(KeyColumn.NAME))) {
             boolean isExport = KeyColumn.hasExportColumns(input.getColumns());
+            boolean isPayroll = PayrollKeys.hasPayrollColumns(input.getColumns())
+                    && !input.getColumns().contains("shard");
             boolean hasTrailer = false;
             List<Row> batch = new ArrayList<>();
             for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
-                if (KeyColumn.isExportTrailer(row)) {
+                if (KeyColumn.isExportTrailer(row)
+                        && (!isPayroll || row.getCell("account_number").isEmpty())) {
                     hasTrailer = true;
+                    continue;
+                }
+                if (isPayroll && PayrollKeys.isTotalRow(row)) {
                     continue;
                 }
                 try {
                     row.checkCellCount();
-                    batch.add(new Row(
-                            KeyColumn.readKey(row),
-                            isExport && !row.getCell("version").isEmpty()
-                                    ? ResolutionFile.parseVersion(row)
-                                    : ResolutionFile.CURRENT_VERSION));
+                    batch.add(isExport ? parseExportRow(row) : parseOtherRow(row, isPayroll));
                 } catch (InvalidRowException error) {
                     throw input.createError(
                             "row %d: %s Nothing was changed.".formatted(row.number(), error.getMessage()));
@@ -55,6 +65,21 @@ final class KeyFile {
             }
             consumer.accept(batch);
         }
+    }
+
+    private static Row parseExportRow(CsvInput.Row row) throws InvalidRowException {
+        return new Row(
+                KeyColumn.readKey(row),
+                row.getCell("version").isEmpty() ? ResolutionFile.CURRENT_VERSION : ResolutionFile.parseVersion(row));
+    }
+
+    /** The cell may come from a payroll file, or from an export or a report, where a leading apostrophe is not part of the key. */
+    private static Row parseOtherRow(CsvInput.Row row, boolean isPayroll) {
+        String payrollKey = PayrollKeys.readKey(row);
+        String exportKey = KeyColumn.readKey(row);
+        return isPayroll
+                ? new Row(payrollKey, ResolutionFile.CURRENT_VERSION, exportKey)
+                : new Row(exportKey, ResolutionFile.CURRENT_VERSION, payrollKey);
     }
 
     static CommandException createPartialExportError(CsvInput input) {

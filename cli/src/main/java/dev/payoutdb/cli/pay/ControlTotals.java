@@ -113,7 +113,7 @@ final class ControlTotals {
                 || (isLabel(holderName) && !holderName.toLowerCase(Locale.ROOT).startsWith("sum"));
     }
 
-    private static boolean isTotalRow(CsvInput.Row row) {
+    static boolean isTotalRow(CsvInput.Row row) {
         return row.getCell("account_number").isEmpty()
                 && !row.getCell("amount").isEmpty()
                 && row.cells().size() <= row.columns().size()
@@ -122,7 +122,7 @@ final class ControlTotals {
                                 .isEmpty());
     }
 
-    private static boolean isLabel(String cell) {
+    static boolean isLabel(String cell) {
         return TOTAL_LABEL.matcher(cell.strip()).matches();
     }
 

@@ -242,6 +242,36 @@ class InvalidReceiptTest {
     }
 
     @Test
+    void sumsReturnInCurrencyWithoutPayouts() throws IOException {
+        JsonNode report = runAudit(List.of(VALID, formatReturn("r2", "r1", 40).replace("USD", "EUR")));
+
+        assertThat(report.get("currencies").findValuesAsText("currency")).containsExactly("EUR", "USD");
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("40", "0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"idempotency_key\": \"a\", "})
+    void sumsNoAmountOfReturnWithUnknownField(String keyField) throws IOException {
+        String bankReturn = formatKeylessReturn("r2", "r1").replace("{", "{" + keyField + "\"amount\": \"0.05\", ");
+
+        JsonNode report = runAudit(List.of(VALID, bankReturn));
+
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("0");
+        assertThat(report.findValuesAsText("kind")).containsExactly("differing_amount");
+        assertThat(report.findValuesAsText("detail")).singleElement().asString().contains("unknown amount");
+    }
+
+    @Test
+    void sumsWholeReturnWhoseOtherFieldsStateNoAmount() throws IOException {
+        String fields = "{\"code\": \"R02\", \"account_id\": \"w1\", \"replaces\": \"c\", \"amount\": null, ";
+
+        JsonNode report =
+                runAudit(List.of(VALID, formatKeylessReturn("r2", "r1").replace("{", fields)));
+
+        assertThat(report.findValuesAsText("returned_minor")).containsExactly("100");
+    }
+
+    @Test
     void acceptsReturnInTheLogOfAnotherProvider() throws IOException {
         HttpServer retired = startServer(List.of(VALID));
         try {
