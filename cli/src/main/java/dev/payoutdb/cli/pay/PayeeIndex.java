@@ -58,6 +58,7 @@ final class PayeeIndex {
         LongStream hashWords() {
             return words.stream()
                     .filter(word -> word.length() > 1)
+                    .distinct()
                     .mapToLong(word -> hashFields(routingNumber, word, amountMinor, currency));
         }
 
@@ -97,7 +98,7 @@ final class PayeeIndex {
         return Collections.unmodifiableSet(accountIds);
     }
 
-    /** Returns the run's IDs that match the destination of {@code request} best, unless one of them spells the request's own. */
+    /** Returns the run's IDs that match the destination of {@code request} best. If some spell the request's own, it omits the rest. */
     Set<String> findOtherAccountIds(PayoutRequest request) {
         Payee payee = new Payee(request.destination(), request.amountMinor(), request.currency());
         if (payee.digits().equals(MASKED_DIGITS)) {
@@ -112,12 +113,15 @@ final class PayeeIndex {
                     .collect(Collectors.toSet());
         }
         Set<String> matchingIds = matches.stream().map(Account::accountId).collect(Collectors.toSet());
-        return matches.size() > MAX_MATCH_COUNT
-                        || matchingIds.stream()
-                                .anyMatch(id -> new IdentifierSpelling(request.accountId())
-                                        .isConfusableWith(new IdentifierSpelling(id)))
-                ? Set.of()
-                : matchingIds;
+        if (matchingIds.isEmpty() || matchingIds.contains(request.accountId())) {
+            return Set.of();
+        }
+        // AccountIdIndex does not find every confusable ID, such as one with a reformatted date.
+        IdentifierSpelling spelling = new IdentifierSpelling(request.accountId());
+        Set<String> confusableIds = matchingIds.stream()
+                .filter(id -> spelling.isConfusableWith(new IdentifierSpelling(id)))
+                .collect(Collectors.toSet());
+        return confusableIds.isEmpty() && matches.size() <= MAX_MATCH_COUNT ? matchingIds : confusableIds;
     }
 
     /** One word is enough only if no other payout of the bank and the amount has it. Otherwise the digits would match by chance. */
