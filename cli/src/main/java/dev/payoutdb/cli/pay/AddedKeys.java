@@ -1,20 +1,26 @@
 package dev.payoutdb.cli.pay;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.ManifestStatus;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.client.model.Problem;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,10 +124,74 @@ final class AddedKeys {
 
     static String describeOutsideRun(Payout payout) {
         return "its key %s belongs to %s, where it is %s, so this run can neither pay nor cancel it. If a cancellation has stopped that wage, give the row a new key. Otherwise remove the row, also from any corrected file."
-                .formatted(
-                        payout.idempotencyKey(),
-                        payout.payRunId() == null ? "a payout in no pay run" : "the pay run " + payout.payRunId(),
-                        payout.replacedBy() == null ? payout.state() : "replaced by " + payout.replacedBy());
+                .formatted(payout.idempotencyKey(), describeRun(payout), describeState(payout));
+    }
+
+    /**
+     * Adds to the error of each conflicting or rejected row whether its key has a payout outside {@code payRun}. The row may have been
+     * edited and paid there, which the error alone does not show.
+     */
+    static void annotateRefusedRows(PayoutdbClient client, String payRun, List<PayrollRow> rows, List<Result> results) {
+        List<Integer> refusedIndexes = IntStream.range(0, rows.size())
+                .filter(index -> {
+                    Problem error = results.get(index).error();
+                    return error != null && RowResults.isRefusal(error);
+                })
+                .boxed()
+                .toList();
+        Iterator<Result> lookups = PayoutLookup.lookUpPayouts(
+                        client,
+                        refusedIndexes.stream()
+                                .map(index -> rows.get(index).request().idempotencyKey())
+                                .toList())
+                .iterator();
+        for (int index : refusedIndexes) {
+            String note = describeStoredPayout(lookups.next(), payRun);
+            if (note != null) {
+                Problem error = requireNonNull(results.get(index).error());
+                String detail = CharMatcher.is('.').trimTrailingFrom(error.detail()) + ". " + note;
+                results.set(
+                        index,
+                        new Result(
+                                null,
+                                new Problem(
+                                        error.status(),
+                                        error.code(),
+                                        detail,
+                                        error.outcome(),
+                                        error.field(),
+                                        error.ledgerId())));
+            }
+        }
+    }
+
+    /** Returns null if {@code lookup} shows that its key has no payout outside {@code payRun}. */
+    private static @Nullable String describeStoredPayout(Result lookup, String payRun) {
+        Problem error = lookup.error();
+        if (error != null) {
+            return PayoutLookup.isAbsence(error)
+                    ? null
+                    : "The lookup of its key failed (%s), so it may be paid outside this run. Run the same command again."
+                            .formatted(error.code());
+        }
+        Payout payout = lookup.getOrThrow();
+        return payRun.equals(payout.payRunId())
+                ? null
+                : "Its key %s belongs to %s, where it is %s, with account_id %s and amount_minor %d. If that is this row's wage, and no cancellation has stopped it, remove the row, also from any corrected file. Otherwise give the row a new key."
+                        .formatted(
+                                payout.idempotencyKey(),
+                                describeRun(payout),
+                                describeState(payout),
+                                payout.accountId(),
+                                payout.amountMinor());
+    }
+
+    private static String describeRun(Payout payout) {
+        return payout.payRunId() == null ? "a payout in no pay run" : "the pay run " + payout.payRunId();
+    }
+
+    private static String describeState(Payout payout) {
+        return payout.replacedBy() == null ? payout.state().toString() : "replaced by " + payout.replacedBy();
     }
 
     private static boolean isSameWage(PayoutRequest request, Payout payout) {

@@ -298,6 +298,9 @@ public final class PayCommand extends ClientCommand {
                 .anyMatch(result -> result.payout() != null && !result.payout().replayed())) {
             manifestGuard.recordProgress(startedAtNanos);
         }
+        if (options.payRun != null) {
+            AddedKeys.annotateRefusedRows(client, options.payRun, rows, rowResults);
+        }
         return rowResults;
     }
 

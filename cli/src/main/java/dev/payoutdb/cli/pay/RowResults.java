@@ -175,6 +175,12 @@ final class RowResults implements Closeable {
         return error.isTransient() || isAuthorizationError(error) ? RowResult.UNSENT : RowResult.REJECTED;
     }
 
+    /** Returns whether {@code error} makes its row conflicting or rejected. */
+    static boolean isRefusal(Problem error) {
+        RowResult result = classifyError(error);
+        return result == RowResult.CONFLICTING || result == RowResult.REJECTED;
+    }
+
     static boolean isAuthorizationError(Problem error) {
         return error.code().equals("unauthenticated") || error.code().equals("forbidden");
     }
