@@ -36,3 +36,4 @@ One closure needs no statement: a new run with exactly the stopped wages. Every 
 ## Limits
 
 A further corrected file without `--corrects`, under another ID and after the closure, equals next month's wages and is paid.
+With `--corrects`, it is compared with [the corrections that have closed the run](bugs/two-corrections-pay-stopped-wage.md).

@@ -92,6 +92,92 @@ class CorrectedFileIT extends AbstractCommandTest {
     }
 
     @Test
+    void reportsPayoutOutsideRunForConflictingOrRejectedRow() throws IOException {
+        startCluster(createOptions().setShardCount(2), "east");
+        client.openSession().openPayRun("a").registerKeys(List.of("key-1", "key-2", "key-3", "key-4"), false);
+        runCommand(0, "pay", writePayroll("key-1,w1,9.50\nkey-2,w2,9.50\n"), "--wait");
+        client.openSession().submitPayout(createRequest("a", "key-3", 950, null));
+        client.openSession().openPayRun("a").cancelPayRun("test");
+        String path = writePayroll("key-1,w1,9.75\nkey-2,w2,215075000000.00\nkey-3,a,9.75\nkey-4,w4,215075000000.00\n");
+
+        assertThat(runCommand(4, "pay", path, "--pay-run=a").errorOutput())
+                .contains("key-1 belongs to a payout in no pay run", "key-2 belongs to a payout in no pay run")
+                .contains("conflicting, key key-3", "rejected, key key-4")
+                .doesNotContain("key-3 belongs", "key-4 belongs");
+    }
+
+    @Test
+    void refusesWageThatAnotherCorrectionHasPaid() {
+        startCluster(createOptions().setShardCount(2), "east");
+        assertAll(
+                this::checkOverlappingCorrections,
+                this::checkWagesOfOneAccountInTwoCorrections,
+                this::checkCorrectionBesideCancelledCorrection);
+    }
+
+    private void checkOverlappingCorrections() throws IOException {
+        cancelRun("a", "wrong-a1,a1,9.50\n", "wrong-a2,a2,9.50\nwrong-a3,a3,9.50\n");
+        String firstRows = "second-a2,a2,9.75\nsecond-a4,a4,9.50\n";
+        runCommand(0, "pay", writePayroll(firstRows), "--pay-run=second-a", "--corrects=a");
+        for (String amount : List.of("9.50", "9.75", "9.80")) {
+            assertRefusal("third-a2,a2," + amount + "\nthird-a3,a3,9.50\n", "second-a2", "--corrects=a");
+        }
+        assertRefusal("third-a4,a4,9.50\n", "second-a4", "--pay-run=third-a", "--corrects=a");
+        runCommand(0, "pay", writePayroll("third-a3,a3,9.50\n"), "--pay-run=third-a", "--corrects=a");
+        runCommand(0, "pay", writePayroll(firstRows), "--pay-run=second-a", "--corrects=a");
+        assertRefusal("second-a3,a3,9.50\n", "third-a3", "--pay-run=second-a", "--add-rows");
+        runCommand(0, "pay", writePayroll("next-a1,a1,9.50\nnext-a2,a2,9.75\nnext-a3,a3,9.50\n"), "--pay-run=next-a");
+    }
+
+    private void checkWagesOfOneAccountInTwoCorrections() throws IOException {
+        cancelRun("b", "wrong-b1,b1,9.50\n", "wrong-salary-b,b,9.50\nwrong-bonus-b,b,1.00\n");
+        runCommand(0, "pay", writePayroll("second-salary-b,b,9.50\n"), "--pay-run=second-b", "--corrects=b");
+        assertRefusal("third-salary-b,b,9.50\n", "second-salary-b", "--corrects=b");
+        assertRefusal("third-salary-b,b,9.50\nthird-bonus-b,b,1.25\n", "second-salary-b", "--corrects=b");
+        runCommand(0, "pay", writePayroll("third-bonus-b,b,1.25\n"), "--pay-run=third-b", "--corrects=b");
+    }
+
+    private void checkCorrectionBesideCancelledCorrection() throws IOException {
+        cancelRun("c", "wrong-c1,c1,9.50\n", "wrong-c2,c2,9.50\nwrong-c3,c3,9.50\n");
+        String path = writePayroll("second-c2,c2,9.75\nsecond-c3,c3,9.75\n");
+        runWhilePaused(() -> {
+            runCommand(0, "pay", path, "--pay-run=second-c", "--corrects=c");
+            runCommand(0, "pay-run", "cancel", "second-c", "--reason=test", "--yes");
+        });
+        runCommand(0, "pay", writePayroll("third-c2,c2,9.80\n"), "--pay-run=third-c", "--corrects=second-c");
+        assertRefusal("fourth-c2,c2,9.80\n", "third-c2", "--corrects=c");
+        runCommand(0, "pay", writePayroll("fourth-c3,c3,9.80\n"), "--pay-run=fourth-c", "--corrects=c");
+        assertRefusal("fifth-c3,c3,9.80\n", "fourth-c3", "--corrects=second-c");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a closure links a correction to its run, and it is written after the last row has committed",
+            withExceptions = AssertionError.class)
+    void refusesWageThatIncompleteCorrectionHasPaid() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("a", "wrong-1,w1,9.50\n", "wrong-2,w2,9.50\nwrong-3,w3,9.50\n");
+        String path = writePayroll("second-2,w2,9.50\nsecond-3,w3,215075000000.00\n");
+        runCommand(4, "pay", path, "--pay-run=second", "--corrects=a");
+        assertRefusal("third-2,w2,9.50\nthird-3,w3,9.50\n", "second-2", "--pay-run=third", "--corrects=a");
+    }
+
+    @Test
+    void advisesPayingStoppedWorkerWithAccountIdOfTooLateWorker() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRunOfPayees();
+        String path = writePayees("fixed-4,e1,10004444,Cy Lee,9.50\n");
+
+        assertThat(runCommand(5, "pay", path, "--corrects=a").errorOutput())
+                .contains("Remove the row only if it is that wage", "the holder Ann Lee")
+                .contains("with --allow-repeated-wages and without --corrects");
+
+        assertThat(runCommand(0, "pay", path, "--pay-run=shifted", "--allow-repeated-wages")
+                        .output())
+                .contains("1 new");
+    }
+
+    @Test
     void recordsWhetherFileCorrectsRun() {
         startCluster(createOptions().setShardCount(2), "east");
         assertAll(

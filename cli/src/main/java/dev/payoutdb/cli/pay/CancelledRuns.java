@@ -17,6 +17,7 @@ import dev.payoutdb.client.Result;
 import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.CancellationGroup;
+import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.Outcome;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.Payout;
@@ -33,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,6 +80,9 @@ final class CancelledRuns {
     }
 
     private static final String SHARD_UNAVAILABLE_CODE = "shard_unavailable";
+
+    private static final String REMOVAL_ADVICE =
+            "Remove the row only if it is that wage. If it is another worker's wage or a further amount, it is unpaid, so move it to another run, and pay that with --allow-repeated-wages and without --corrects.";
 
     /** An account keeps this many keys of cancelled runs, so a list of this length may be incomplete. */
     private static final int MAX_CANCELLED_RUN_KEYS = 16;
@@ -269,7 +274,7 @@ final class CancelledRuns {
                 if (run.missingCount() > 0 && needsAllRows) {
                     throw new CommandException(
                             ExitCodes.INVALID_INPUT,
-                            "At least %d rows of the pay run %s have no payout in it, and may be paid outside it. First pay its files again under that ID, which sends nothing. Remove from this file the rows that are then reported in another run or in none. A rejected row is unpaid, so keep it. If this error stays, keep --corrects and add --allow-missing-rows. Nothing was sent."
+                            "At least %d rows of the pay run %s have no payout in it, and may be paid outside it. First pay its files again under that ID, which sends nothing. Remove from this file the rows that are then reported in another run or in none. Any other rejected row is unpaid, so keep it. If this error stays, keep --corrects and add --allow-missing-rows. Nothing was sent."
                                     .formatted(run.missingCount(), runId));
                 }
             }
@@ -396,6 +401,7 @@ final class CancelledRuns {
                 .distinct()
                 .toList();
         boolean isRelated = false;
+        Set<String> correctedRunIds = new LinkedHashSet<>(options.correctedRunIds);
         for (String runId : runIds) {
             Relation relation =
                     readRelation(client, runId, history.getFirst().commit().shard(), new HashSet<>());
@@ -404,6 +410,9 @@ final class CancelledRuns {
             }
             isRelated = true;
             relatedRunIds.add(runId);
+            if (relation == Relation.CORRECTED_BY_FILE) {
+                correctedRunIds.add(runId);
+            }
             List<PayoutChain> runChains = chains.stream()
                     .filter(chain -> chain.hasPayout(payout -> runId.equals(payout.payRunId())))
                     .map(chain -> chain.payouts().getLast().replacedBy() == null
@@ -431,7 +440,95 @@ final class CancelledRuns {
                         .ifPresent(payout -> errors.put(row.rowNumber(), createRefusal(row, payout, runId, relation)));
             }
         }
+        for (String runId : history.isEmpty() ? Set.<String>of() : correctedRunIds) {
+            isRelated |= checkOtherCorrections(client, runId, history.getFirst().accountId(), rows, chains, errors);
+        }
         return isRelated;
+    }
+
+    /**
+     * Refuses the {@code rows} that may repeat a wage of another correction of {@code runId}, because a stopped wage accounts for one
+     * row of all corrections together. Returns whether {@code chains} have such a wage.
+     */
+    private boolean checkOtherCorrections(
+            PayoutdbClient client,
+            String runId,
+            String accountId,
+            List<PayrollRow> rows,
+            List<PayoutChain> chains,
+            Map<Long, Problem> errors) {
+        Set<String> correctionIds = new HashSet<>();
+        collectCorrectionIds(client, runId, correctionIds);
+        List<Payout> correctionPayouts = new ArrayList<>();
+        List<Payout> stoppedPayouts = new ArrayList<>();
+        for (PayoutChain chain : chains) {
+            if (chain.hasPayout(payout -> runId.equals(payout.payRunId()))) {
+                if (isChainStopped(chain)) {
+                    stoppedPayouts.add(chain.payouts().getLast());
+                }
+            } else if (correctionIds.contains(chain.payouts().getFirst().payRunId())
+                    && !chain.hasPayout(this::isInFile)) {
+                chain.streamEffectivePayouts()
+                        .filter(payout -> !isStopped(payout))
+                        .findFirst()
+                        .ifPresent(correctionPayouts::add);
+            }
+        }
+        if (correctionPayouts.isEmpty()) {
+            return false;
+        }
+        Set<Long> repeatedRowNumbers = new HashSet<>();
+        for (PayrollRow row : rows) {
+            PayoutRequest request = row.request();
+            long paidCount = countEqualAmounts(correctionPayouts, request);
+            long rowCount = rows.stream()
+                    .map(PayrollRow::request)
+                    .filter(other -> other.amountMinor() == request.amountMinor()
+                            && other.currency().equals(request.currency()))
+                    .count();
+            if (paidCount > 0 && paidCount + rowCount > countEqualAmounts(stoppedPayouts, request)) {
+                repeatedRowNumbers.add(row.rowNumber());
+            }
+        }
+        boolean matchesAnyAmount = countNewWages(runId, recordSpellings(accountId, rows), chains)
+                        - repeatedRowNumbers.size()
+                        + correctionPayouts.size()
+                > stoppedPayouts.size();
+        for (PayrollRow row : rows) {
+            if (matchesAnyAmount || repeatedRowNumbers.contains(row.rowNumber())) {
+                Payout payout = Collections.min(
+                        correctionPayouts, Comparator.comparing(other -> !hasEqualAmount(other, row.request())));
+                errors.putIfAbsent(
+                        row.rowNumber(),
+                        EarlierPayments.createRefusal("%s That is a wage of another correction of the pay run %s. %s%s"
+                                .formatted(
+                                        EarlierPayments.describeRepetition(
+                                                row.request().idempotencyKey(),
+                                                payout.idempotencyKey(),
+                                                EarlierPayments.hasFailed(payout)),
+                                        runId,
+                                        REMOVAL_ADVICE,
+                                        describeOtherPayee(row, payout))));
+            }
+        }
+        return true;
+    }
+
+    /** Adds the runs that the closures of {@code runId} name to {@code correctionIds}, and then their own corrections. */
+    private void collectCorrectionIds(PayoutdbClient client, String runId, Set<String> correctionIds) {
+        for (PayRun.Closure closure :
+                findSummary(client, runId).map(PayRun::closures).orElse(List.of())) {
+            String correctionId = closure.correctedBy();
+            if (correctionId != null && correctionIds.add(correctionId)) {
+                collectCorrectionIds(client, correctionId, correctionIds);
+            }
+        }
+    }
+
+    private static long countEqualAmounts(List<Payout> payouts, PayoutRequest request) {
+        return payouts.stream()
+                .filter(payout -> hasEqualAmount(payout, request))
+                .count();
     }
 
     /** Drops each row that spells the account ID of {@code history} differently, has payouts under its own spelling, and has another holder and other bank numbers. */
@@ -592,13 +689,20 @@ final class CancelledRuns {
                 ? "does this file correct the cancelled pay run %2$s? If so, %1$s Then leave such rows out, and pass --corrects %2$s. If they are new wages, pass --close-run %2$s, or --allow-repeated-wages if that run's corrected file is still to come."
                 : isUndecided
                         ? "its wage in the cancelled pay run %2$s may still be paid, or be stopped. Repeat pay-run cancel %2$s until no row is undecided."
-                        : "%s That is a wage of the cancelled pay run %s, which this file corrects. Remove the row. If it is another worker's wage or a further amount, pay it in another run.";
-        String identification = payout.accountId().equals(row.request().accountId())
+                        : "%s That is a wage of the cancelled pay run %s, which this file corrects. " + REMOVAL_ADVICE;
+        return EarlierPayments.createRefusal(format.formatted(repetition, runId) + describeOtherPayee(row, payout));
+    }
+
+    /** Returns an empty string if {@code row} has the account ID and the destination of {@code payout}. */
+    private static String describeOtherPayee(PayrollRow row, Payout payout) {
+        Destination destination = payout.destination();
+        return payout.accountId().equals(row.request().accountId())
                         && PayeeIndex.hasSameDestination(row.request(), payout)
                 ? ""
-                : " That payout has the account %s and may have other details, so first check that the worker is the same."
-                        .formatted(payout.accountId());
-        return EarlierPayments.createRefusal(format.formatted(repetition, runId) + identification);
+                : " That payout has the account %s and %s, so first check that the worker is the same."
+                        .formatted(
+                                payout.accountId(),
+                                destination == null ? "an unknown holder" : "the holder " + destination.holderName());
     }
 
     /** Records the operator's statements once every row is committed. A failure only makes the next file ask again. */
