@@ -14,5 +14,5 @@ Both remedies worked on real processes: the current disks, and a forced failover
 
 **Test.** `OldWitnessDisksTest`.
 
-**The first advice could lose payouts.** A model that tested it followed it while the only node with 20 payouts was stopped, and lost them. The advice now begins with starting every node.
-Withholding the condition until every node has reported would be safer, and was not attempted.
+**The first advice could lose payouts.** A model that tested it followed it while the only node with 20 payouts was stopped, and lost them. The second began with starting every node, and [lost payouts too](old-node-promoted-over-old-witnesses.md).
+It now begins with the current disks, and has every node started before a forced failover.

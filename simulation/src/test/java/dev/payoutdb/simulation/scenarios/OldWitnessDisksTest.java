@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** All three witnesses start from old disks, and every node is current. */
+/** All three witnesses start from old disks, and nodes have later records. */
 class OldWitnessDisksTest extends Scenario {
     @SeededTest
     void reportsOldWitnessDisksAndContinuesWithTheCurrentOnes(long seed) {
@@ -36,6 +39,48 @@ class OldWitnessDisksTest extends Scenario {
         awaitPromotionAfter(cluster::healAll);
         awaitSignOff();
         assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);
+    }
+
+    @SeededTest
+    void promotesNoOldNodeThatStartsWithTheOthers(long seed) {
+        checkOldNodeIsNotPromoted(seed, SimulatedCluster::healAll);
+    }
+
+    @SeededTest
+    void promotesNoOldNodeThatStartsLater(long seed) {
+        checkOldNodeIsNotPromoted(seed, cluster -> {
+            cluster.getOtherMachines(List.of(eastReplica)).forEach(Machine::start);
+            cluster.runFor(TIMEOUT_MS);
+            eastReplica.start();
+        });
+    }
+
+    /** The replica stops with the copy of the witnesses' disks, so their old logs continue its own. */
+    private void checkOldNodeIsNotPromoted(long seed, Consumer<SimulatedCluster> startMachines) {
+        start(seed);
+        Map<Machine, Machine.DiskImage> oldDisks = copyWitnessDisks();
+        awaitPromotionAfter(() -> cluster.getOtherMachines(List.of(eastReplica)).forEach(Machine::start));
+        awaitSignOff();
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        cluster.runFor(OBSERVATION_MS);
+        long epoch = getModel().getEpoch();
+        Map<Machine, Machine.DiskImage> currentDisks = copyWitnessDisks();
+
+        oldDisks.forEach(Machine::restoreDisk);
+        startMachines.accept(cluster);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(getModel().getEpoch()).isEqualTo(epoch);
+        assertThat(eastReplica.listConditions())
+                .anySatisfy(condition -> assertThat(condition.getMessage()).contains("old disks"));
+        currentDisks.forEach(Machine::restoreDisk);
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PENDING);
+        operator.setOutboxPaused(0, false);
+        awaitState(key, PayoutState.PAID);
     }
 
     /** Leaves every machine stopped. */

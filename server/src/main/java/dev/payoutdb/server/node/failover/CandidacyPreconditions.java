@@ -45,11 +45,11 @@ final class CandidacyPreconditions {
         }
     }
 
-    void reportOldWitnessDisks(long witnessEndPosition, long committedPosition) {
+    void reportOldWitnessDisks(long witnessEndPosition, String node, long committedPosition) {
         recordBlocker(
-                "it has committed position=%d, but the witnesses' logs end at position=%d, so they seem to run on old disks"
-                        .formatted(committedPosition, witnessEndPosition),
-                "Keep the nodes' data, and first start every node of the shard, because a stopped one may have later payouts. If this stays, stop the witnesses, and start them on their current disks. Only if those are lost, force a failover. See 'Damaged and foreign data' in the runbook.");
+                "node=%s has committed position=%d, but the witnesses' logs end at position=%d, so they seem to run on old disks"
+                        .formatted(node, committedPosition, witnessEndPosition),
+                "Keep the nodes running with their data. Stop the witnesses, and start them on their current disks. Only if those are lost, start every node of the shard, because a stopped one may have later payouts, and force a failover if this stays. See 'Damaged and foreign data' in the runbook.");
     }
 
     void reportUnfinishedForcedEpoch(long forcedEpoch) {

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.RecoveryTimeline;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.Setting;
@@ -22,6 +23,7 @@ import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -82,6 +84,7 @@ public final class FailureDetector {
     private final DiskStallProbe diskProbe;
     private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
+    private final CommittedPoints peerPoints;
     private final GrantTimeout grantTimeout = new GrantTimeout();
 
     private @Nullable PromotionPlan requestedPlan;
@@ -109,6 +112,7 @@ public final class FailureDetector {
         unsuspectedAtMs = context.getMonotonicMs();
         survey = new Survey(context, scope, this::evaluateSurvey);
         preconditions = new CandidacyPreconditions(context);
+        peerPoints = new CommittedPoints(context);
         catchUp = new CatchUp(context);
         diskProbe = new DiskStallProbe(context, scope);
         scope.onClose(catchUp::stop);
@@ -176,6 +180,7 @@ public final class FailureDetector {
     /** Takes in the report that another follower sends to all nodes while it suspects the primary. */
     public void receiveFollowerReport(String node, FollowerReport report) {
         survey.observeNode(node, report.getDurable().getEpoch());
+        peerPoints.recordPoint(node, report.getDurable());
     }
 
     /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
@@ -239,6 +244,7 @@ public final class FailureDetector {
             survey.pollRestartedWitnesses(context.getMonotonicMs() - unsuspectedAtMs, host.getKnownEpoch());
         } else {
             unsuspectedAtMs = context.getMonotonicMs();
+            peerPoints.clearPoints();
         }
         if (requestedPlan != null || isPreparing() || isPrimarySuspected()) {
             survey.poll();
@@ -307,6 +313,7 @@ public final class FailureDetector {
         if (plan != null
                 && survey.hasCurrentRecord()
                 && (plan.isForced() || isWitnessGroupKnown())
+                && (plan.isForced() || !mayWitnessesLackCommits(statuses))
                 && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
             catchUp.stop();
@@ -323,14 +330,31 @@ public final class FailureDetector {
         return groups.isEmpty();
     }
 
+    /** Restarted witnesses cannot prove that their disks are current. A candidacy would discard what another node has beyond them. */
+    private boolean mayWitnessesLackCommits(List<WitnessStatus> statuses) {
+        SealAssumption assumption = SealQuorum.findAssumption(statuses, survey.getForcedEpoch());
+        if (!isPrimarySuspected()
+                || assumption == SealAssumption.NO_ASSUMPTION
+                || assumption == SealAssumption.NEW_HISTORY) {
+            return false;
+        }
+        LogSummary evidence = SealQuorum.selectEvidence(statuses, survey.getForcedEpoch());
+        Optional<Map.Entry<String, LogPoint>> nodeAhead = peerPoints.findNodeAheadOf(evidence);
+        nodeAhead.ifPresent(entry -> preconditions.reportOldWitnessDisks(
+                evidence.getEndPosition(), entry.getKey(), entry.getValue().getPosition()));
+        return nodeAhead.isPresent() || peerPoints.awaitsReports(context.getMonotonicMs() - unsuspectedAtMs);
+    }
+
     private void warnBehindEvidence(LogSummary evidence) {
         if (context.getMonotonicMs() - behindSinceMs < WARNING_DELAY_MS
                 || context.getState().getHeader().hasRestoredFrom()) {
             return;
         }
-        if (host.suspectsPrimary() && isAheadOf(evidence)) {
+        if (host.suspectsPrimary() && CommittedPoints.isAheadOf(context.getCommitted(), evidence)) {
             preconditions.reportOldWitnessDisks(
-                    evidence.getEndPosition(), context.getCommitted().getPosition());
+                    evidence.getEndPosition(),
+                    context.getName(),
+                    context.getCommitted().getPosition());
         } else if (context.getMonotonicMs() - warnedAtMs >= WARNING_INTERVAL_MS) {
             warnedAtMs = context.getMonotonicMs();
             LOG.warn(
@@ -338,15 +362,6 @@ public final class FailureDetector {
                     evidence.getBase().getPosition(),
                     context.getCommitted().getPosition());
         }
-    }
-
-    /** An abandoned history can be longer too, but has an earlier epoch. Empty witnesses may belong to a new cluster or a restore. */
-    private boolean isAheadOf(LogSummary evidence) {
-        long endPosition = evidence.getEndPosition();
-        LogPoint committed = context.getCommitted();
-        return endPosition > 0
-                && committed.getPosition() > endPosition
-                && committed.getEpoch() >= LogSummaries.getEpochAt(evidence, endPosition);
     }
 
     /**
