@@ -15,7 +15,8 @@ The next tester left the witness running on an unmounted volume, and lost the pa
 
 **What remains.** A witness that has been silent since the loss, or since the target's restart, looks like a destroyed one. The only rule that covers it asks for the option whenever a witness is silent.
 That is every forced failover, so operators would always pass it, and it would also override the refusals that name real records.
+A third tester lost 20 of 20 payouts with a witness that restarted on an unmounted volume right after a power cut. It looks like a replaced witness, for the same reason. The runbook now has the operator check the volume.
 
 **Cost.** One query a second to each silent witness while a shard has no seal quorum.
 
-**Tests.** In `ForcedSelectionTest`: `waitsForASilentSurvivingWitnessThatHadRestarted`, `discardsAStoppedWitnessThatLostRecordsOnlyOnRequest` and `discardsAWitnessThatRunsWithoutItsDiskOnlyOnRequest`. `discardsAWitnessThatTheTargetNeverSawSurviveOnlyOnRequest` is expected to fail.
+**Tests.** In `ForcedSelectionTest`: `waitsForASilentSurvivingWitnessThatHadRestarted`, `discardsAStoppedWitnessThatLostRecordsOnlyOnRequest` and `discardsAWitnessThatRunsWithoutItsDiskOnlyOnRequest`. `discardsAWitnessThatTheTargetNeverSawSurviveOnlyOnRequest` and `discardsAWitnessThatRestartedWithoutItsDiskOnlyOnRequest` are expected to fail.

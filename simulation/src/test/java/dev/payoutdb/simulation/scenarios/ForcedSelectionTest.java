@@ -127,6 +127,21 @@ class ForcedSelectionTest extends ForcedScenario {
         assertRefusesForcedFailover();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A witness that has run without its volume since the loss cannot be told from a replaced one",
+            withExceptions = AssertionError.class)
+    void discardsAWitnessThatRestartedWithoutItsDiskOnlyOnRequest() {
+        runSetUp(() -> {
+            Machine survivor = keepPayoutAtOneWitness(2);
+            survivor.destroy();
+            survivor.start();
+            cluster.runFor(8_000);
+        });
+
+        assertRefusesForcedFailover();
+    }
+
     @SeededTest
     void waitsForTheNodeThatContinuesIntoATrimmedWitness(long seed) {
         trimWitnessPastStandby(seed);

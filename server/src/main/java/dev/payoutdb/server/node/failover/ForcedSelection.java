@@ -119,7 +119,7 @@ final class ForcedSelection {
                 .filter(source -> omitsRecordsOf(source.log()))
                 .max(Comparator.comparing(CopyPlan.Source::log, LogSummaries.BY_END))
                 .map(source ->
-                        "witness=%s has records through %s, but node=%s can continue its log only through %s. Make that witness and the shard's other nodes reachable, and force the failover to the node that is furthest ahead. If that is impossible, add --discard-witness-records (discard_witness_records in the API), which loses those records."
+                        "witness=%s has records through %s, but node=%s can continue its log only through %s. Make that witness and the shard's other nodes reachable, check that the witness's volume is mounted, and force the failover to the node that is furthest ahead. If that is impossible, add --discard-witness-records (discard_witness_records in the API), which loses those records."
                                 .formatted(
                                         source.name(),
                                         describeEnd(source.log()),
