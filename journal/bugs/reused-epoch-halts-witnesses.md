@@ -9,7 +9,7 @@ All three witnesses halted with exit code 70 and "The log lacks the end of the s
 **Cause.** A rollback that includes the coordinators reuses epoch numbers. `FailureDetector.isAheadOf` assumes that an abandoned history has an earlier epoch, so the diagnosis is wrong.
 `WitnessShard.appendChunks` identifies a record by its epoch and position. It takes its own records for the candidate's, skips the chunk, and then misses that chunk's end.
 
-**Not fixed.** No fix was attempted, for lack of time. Starting the stopped primary instead of forcing restored service with all 20 payouts, and the advice now has that step before a forced failover.
+**Not fixed.** An [attempt to end the reuse](reused-epoch-passes-as-current.md) was undone. Starting the stopped primary instead of forcing restored service with all 20 payouts, and the advice now has that step before a forced failover.
 A spare group should avoid the halt, but not the loss of those payouts. That was not tried.
 
 **Test.** `ReusedEpochTest.haltsNoWitnessInAForcedFailoverFromTheAbandonedHistory` is expected to fail. Its first version followed the order above, and the simulation's monitor rejected the node's start,
