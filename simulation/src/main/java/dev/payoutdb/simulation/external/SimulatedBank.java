@@ -44,6 +44,7 @@ public final class SimulatedBank {
     private final Map<String, Arrival> arrivalsByKey = new HashMap<>();
     private final Set<String> foreignKeys = new HashSet<>();
     private final Map<String, Long> hiddenUntilMsByKey = new HashMap<>();
+    private final Set<String> keysWithVisibleReturns = new HashSet<>();
     private final Set<String> lostKeys = new HashSet<>();
     private final Set<String> invalidReceiptKeys = new HashSet<>();
     private final Set<String> unreadableKeys = new HashSet<>();
@@ -116,6 +117,12 @@ public final class SimulatedBank {
     /** Omits the entries of {@code idempotencyKey} for the next {@code durationMs}, while later entries are visible. */
     public void hideReceipts(String idempotencyKey, long durationMs) {
         hiddenUntilMsByKey.put(idempotencyKey, world.scheduler().getNowMs() + durationMs);
+    }
+
+    /** As {@link #hideReceipts}, but the returns of {@code idempotencyKey} stay visible. */
+    public void hideReceiptsExceptReturns(String idempotencyKey, long durationMs) {
+        hideReceipts(idempotencyKey, durationMs);
+        keysWithVisibleReturns.add(idempotencyKey);
     }
 
     /** Rejects every cursor until the log is read from its start. */
@@ -488,8 +495,9 @@ public final class SimulatedBank {
     }
 
     private boolean isHidden(Arrival arrival) {
-        return world.scheduler().getNowMs()
-                < hiddenUntilMsByKey.getOrDefault(arrival.receipt().getIdempotencyKey(), Long.MIN_VALUE);
+        String key = arrival.receipt().getIdempotencyKey();
+        return world.scheduler().getNowMs() < hiddenUntilMsByKey.getOrDefault(key, Long.MIN_VALUE)
+                && (arrival.receipt().getReturnedReceiptId().isEmpty() || !keysWithVisibleReturns.contains(key));
     }
 
     private boolean isVisibleAt(int index) {

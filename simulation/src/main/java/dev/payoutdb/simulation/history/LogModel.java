@@ -3,6 +3,9 @@ package dev.payoutdb.simulation.history;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.LedgerUpdate;
@@ -37,6 +40,10 @@ public final class LogModel {
     private final NavigableMap<Long, LedgerModel> ledgers = new TreeMap<>();
     private final Set<String> unresolvedKeys = new HashSet<>();
     private final Set<String> possiblyRepeatedKeys = new HashSet<>();
+
+    /** The payment hashes of the returns that were read without a payout, by key. */
+    private final SetMultimap<String, ByteString> returnedPaymentHashes = HashMultimap.create();
+
     private long promotedEpoch;
     private long pauseVersion;
     private boolean awaitsLostOrders;
@@ -114,11 +121,7 @@ public final class LogModel {
                         .forEach(key -> requireNonNull(payouts.get(key)).applyAdoption(record));
             case BATCH -> applyBatch(record);
             case OUTCOME -> applyOutcome(content.getOutcome(), record.position());
-            case UNEXPLAINED_RECEIPT -> {
-                if (content.getUnexplainedReceipt().getKind() == UnexplainedReceipt.Kind.NEVER_SENT) {
-                    applyReceipt(content.getUnexplainedReceipt().getIdempotencyKey(), record.position());
-                }
-            }
+            case UNEXPLAINED_RECEIPT -> applyFinding(content.getUnexplainedReceipt(), record.position());
             case EPOCH_START -> openLedger(record);
             case RECOVERED_BODY -> applyRecoveredBody(record);
             case LEDGER_UPDATE -> applyLedgerUpdate(content.getLedgerUpdate());
@@ -127,11 +130,24 @@ public final class LogModel {
         }
     }
 
+    private void applyFinding(UnexplainedReceipt finding, long position) {
+        if (finding.getKind() == UnexplainedReceipt.Kind.NEVER_SENT) {
+            applyReceipt(finding.getIdempotencyKey(), position);
+        } else if (finding.getKind() == UnexplainedReceipt.Kind.UNKNOWN_KEY
+                && !finding.getReceipt().getReturnedReceiptId().isEmpty()) {
+            returnedPaymentHashes.put(
+                    finding.getIdempotencyKey(), finding.getReceipt().getPaymentHash());
+        }
+    }
+
     private void applyPayout(CommittedRecord record) {
         PayoutModel payout = new PayoutModel(record);
         String key = payout.getEvidence().getIdempotencyKey();
         verify(!payouts.containsKey(key), "second-record", "shard=%s committed key=%s twice", shard, key);
         payout.changePositions.add(record.position());
+        // A whole return implies its receipt, whose own record then changes nothing.
+        payout.hasReceipt =
+                returnedPaymentHashes.containsEntry(key, payout.getEvidence().getPaymentHash());
         payouts.put(key, payout);
         if (awaitsLostOrders
                 || ledgers.values().stream().anyMatch(ledger -> !ledger.isSignedOff() && ledger.needsOperator())) {

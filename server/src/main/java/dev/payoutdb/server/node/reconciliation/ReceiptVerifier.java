@@ -98,6 +98,10 @@ final class ReceiptVerifier {
             Receipt receipt = payout == null && forcedEpoch != 0 ? normalizeEcho(received) : received;
             boolean isBeingReconstructed =
                     forcedEpoch != 0 && appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0;
+            if (forcedEpoch == 0 && payout != null && isReturnOfUnsentPayout(receipt, payout)) {
+                // After its return the payout no longer looks unsent, so the lagging receipt would prove nothing.
+                restoreDetector.observeUnsentPayout(receipt, source);
+            }
             if ((payout != null || isBeingReconstructed) && isUsableReturn(receipt, payout)) {
                 returns.add(receipt);
                 continue;
@@ -141,9 +145,12 @@ final class ReceiptVerifier {
         }
         if (outcome.getReceiptsCount() > 0 || outcome.getConflictsCount() > 0) {
             List<Receipt> settled = outcome.getReceiptsList();
-            commitLog.awaitApplied(
-                    commitLog.append(LogRecord.newBuilder().setOutcome(outcome)),
-                    () -> settled.forEach(receipt -> unappliedReceipts.remove(receipt.getIdempotencyKey())));
+            commitLog.awaitApplied(commitLog.append(LogRecord.newBuilder().setOutcome(outcome)), () -> {
+                settled.forEach(receipt -> unappliedReceipts.remove(receipt.getIdempotencyKey()));
+                if (forcedEpoch != 0) {
+                    settled.forEach(unexplained::withdrawReturns);
+                }
+            });
         }
         returns.forEach(this::appendReturn);
         return contradictionCount;
@@ -153,7 +160,7 @@ final class ReceiptVerifier {
     private Receipt normalizeEcho(Receipt receipt) {
         if (receipt.getBody().isEmpty()
                 || !receipt.getReturnedReceiptId().isEmpty()
-                || state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey())) {
+                || state.getUnexplainedReceipts().hasForeignArrival(receipt.getIdempotencyKey())) {
             return receipt;
         }
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
@@ -181,6 +188,16 @@ final class ReceiptVerifier {
         Receipt unapplied = unappliedReceipts.get(receipt.getIdempotencyKey());
         return (unapplied != null && unapplied.getReceiptId().equals(returnedId))
                 || (payout != null && PayoutReturns.hasReceipt(payout, returnedId));
+    }
+
+    /** Returns whether {@code returned} is a return, and the first evidence that the bank has paid {@code payout}, which is in no batch. */
+    private boolean isReturnOfUnsentPayout(Receipt returned, StoredPayoutOrBuilder payout) {
+        return !returned.getReturnedReceiptId().isEmpty()
+                && (PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy())
+                && payout.getReceiptId().isEmpty()
+                && !unappliedReceipts.containsKey(returned.getIdempotencyKey())
+                && !PayoutReturns.hasReceipt(payout, returned.getReturnedReceiptId())
+                && PayoutReturns.matchesPayout(PayoutReturns.create(returned), payout);
     }
 
     /** Applying the record decides whether the return is whole, because only then are the payout's receipts known. */
@@ -267,8 +284,11 @@ final class ReceiptVerifier {
 
     private @Nullable String verifyUnknown(
             Receipt receipt, String source, long forcedEpoch, BatchOutcome.Builder outcome) {
-        if (state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey())
-                || (forcedEpoch != 0 && !receipt.getReturnedReceiptId().isEmpty())) {
+        boolean isUnexplained = forcedEpoch == 0
+                ? state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey())
+                : !receipt.getReturnedReceiptId().isEmpty()
+                        || state.getUnexplainedReceipts().hasForeignArrival(receipt.getIdempotencyKey());
+        if (isUnexplained) {
             unexplained.appendUnknownKey(receipt, source);
             return null;
         }

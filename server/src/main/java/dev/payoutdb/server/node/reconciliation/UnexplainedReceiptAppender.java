@@ -43,6 +43,19 @@ final class UnexplainedReceiptAppender {
         appendFinding("", Kind.MATCHED_RETURN, returned, source);
     }
 
+    /** Withdraws the alarm of each stored return of {@code receipt}, whose payout has applied that return. */
+    void withdrawReturns(Receipt receipt) {
+        for (UnexplainedReceipt finding : state.getUnexplainedReceipts().findByKey(receipt.getIdempotencyKey())) {
+            String returnedId = finding.getReceipt().getReturnedReceiptId();
+            if (finding.getKind() == Kind.UNKNOWN_KEY
+                    && !returnedId.isEmpty()
+                    && returnedId.equals(receipt.getReceiptId())) {
+                commitLog.append(LogRecord.newBuilder()
+                        .setUnexplainedReceipt(finding.toBuilder().setKind(Kind.MATCHED_RETURN)));
+            }
+        }
+    }
+
     private void appendFinding(String idempotencyKey, Kind kind, Receipt receipt, String source) {
         PayoutRequest received = Protos.parse(PayoutRequest.parser(), receipt.getBody());
         UnexplainedReceipt finding = UnexplainedReceipt.newBuilder()

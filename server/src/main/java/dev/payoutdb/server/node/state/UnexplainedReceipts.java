@@ -120,6 +120,14 @@ public final class UnexplainedReceipts {
                         .anyMatch(finding -> finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT);
     }
 
+    /** As {@link #isForeignKey}, but ignores returns, because the receipt of a lost payout can appear after its return. */
+    public boolean hasForeignArrival(String idempotencyKey) {
+        return belongsToOtherSystem(idempotencyKey)
+                || findByKey(idempotencyKey).stream()
+                        .anyMatch(finding -> finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT
+                                && finding.getReceipt().getReturnedReceiptId().isEmpty());
+    }
+
     public boolean belongsToOtherSystem(String idempotencyKey) {
         return getState().getOtherSystems().getKeyPrefixesList().stream().anyMatch(idempotencyKey::startsWith);
     }
