@@ -105,6 +105,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 (peer, fetch) -> role instanceof Primary primary && primary.isSearched(peer, fetch),
                 this::getTrimPosition,
                 () -> role instanceof Primary primary && primary.holdsFetches(),
+                () -> role instanceof Primary primary && primary.canConfirmEpoch(),
                 snapshotLoader::awaitsBodySearch,
                 () -> role instanceof Primary primary ? primary.getCommitTimes() : CommitTimes.NONE);
         snapshotServer = new SnapshotServer(context, nodeScope, store);

@@ -237,6 +237,10 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
             }
             case FOLLOWER_REPORT -> receiveFollowerReport(peer, envelope.getFollowerReport());
+            case FRESHNESS_PROBE -> {
+                // A proof compares only epochs and positions, which another history may have used too.
+                return !followers.hasVerifiedHistory(peer);
+            }
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
             default -> {
                 return isActive() && receiveWhileActive(peer, envelope);
@@ -251,6 +255,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 hasOtherHistory ? report.toBuilder().setLacksState(true).build() : report;
         if (isActive()) {
             reconciler.observeFollower(follower, report);
+            followers.verifyHistory(follower, report);
             followers.receive(follower, checkedReport);
         } else {
             heldReports.put(follower, report);

@@ -11,6 +11,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Configuration;
+import dev.payoutdb.server.node.state.LedgerBook;
 import dev.payoutdb.server.node.state.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
@@ -48,6 +49,9 @@ public final class FollowerTracker {
     private final Map<String, Progress> followers = new HashMap<>();
     /** For each follower, the oldest observation that it may not have reached yet. */
     private final Map<String, SitePosition> targetPositions = new HashMap<>();
+
+    /** For each follower, the incarnation whose log is known to be free of an abandoned history. */
+    private final Map<String, Long> verifiedIncarnations = new HashMap<>();
 
     private final long startedAtMs;
     private Set<String> lostSites = Set.of();
@@ -89,6 +93,24 @@ public final class FollowerTracker {
         followers.put(follower, new Progress(report, context.getMonotonicMs()));
         updateTargetPosition(follower);
         updatePositions();
+    }
+
+    /** Compares the history in {@code report} with this node's, which must include its own epoch start. */
+    public void verifyHistory(String follower, FollowerReport report) {
+        LedgerBook ledgers = context.getState().getLedgers();
+        LogPoint durable = report.getDurable();
+        if (ledgers.conflictsWith(report.getEpochHistory())
+                || ledgers.wasNeverCommitted(durable, context.getState().getApplied())) {
+            verifiedIncarnations.remove(follower);
+        } else if (durable.getPosition() > 0 && report.getEpochHistory().getLastEpoch() >= durable.getEpoch()) {
+            // The hash covers only applied epoch starts, and a restarted node may still be replaying its log.
+            verifiedIncarnations.put(follower, report.getIncarnation());
+        }
+    }
+
+    public boolean hasVerifiedHistory(String follower) {
+        Long incarnation = verifiedIncarnations.get(follower);
+        return incarnation != null && incarnation == getReport(follower).getIncarnation();
     }
 
     private void updateTargetPosition(String follower) {

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.node.commit.CommitTimes;
@@ -21,16 +22,21 @@ import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.log.ShardLog;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves a node's committed log to followers, and its bodies to a reconciling primary. Every node runs one. */
 public final class LogServer implements StateListener {
+    private static final Logger LOG = LoggerFactory.getLogger(LogServer.class);
     private static final long FETCH_HOLD_MS = 500;
     private static final int STATE_BODY_PAGE_ENTRIES = 2_000;
 
@@ -42,15 +48,20 @@ public final class LogServer implements StateListener {
     private final BiPredicate<String, Fetch> isSearched;
     private final LongSupplier trimPosition;
     private final BooleanSupplier holdsFetches;
+    private final BooleanSupplier isConfirmedPrimary;
     private final BooleanSupplier awaitsBodySearch;
 
     /** Each follower's newest fetch, which replaces its older ones. */
     private final Map<String, HeldFetch> heldFetches = new TreeMap<>();
 
+    /** The followers whose abandoned history has been logged. */
+    private final Set<String> reportedFollowers = new HashSet<>();
+
     /**
      * Creates the server.
      *
      * @param isSearched whether the follower that sent a fetch may discard its data, because no ledger still needs it
+     * @param isConfirmedPrimary whether this node is an active primary whose appends the witnesses accept
      * @param awaitsBodySearch whether a snapshot will replace the log once the primary has read its bodies
      */
     public LogServer(
@@ -58,10 +69,12 @@ public final class LogServer implements StateListener {
             BiPredicate<String, Fetch> isSearched,
             LongSupplier trimPosition,
             BooleanSupplier holdsFetches,
+            BooleanSupplier isConfirmedPrimary,
             BooleanSupplier awaitsBodySearch,
             Supplier<CommitTimes> commitTimes) {
         this.awaitsBodySearch = awaitsBodySearch;
         this.holdsFetches = holdsFetches;
+        this.isConfirmedPrimary = isConfirmedPrimary;
         this.context = context;
         pacer = new CatchUpPacer(context, commitTimes);
         chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
@@ -98,6 +111,10 @@ public final class LogServer implements StateListener {
         boolean isDiverged = ledgers.isDiscarded(previous, context.getState().getApplied())
                 || (hasOtherHistory
                         && ledgers.hasForcedLedgerAfter(fetch.getEpochHistory().getLastEpoch()));
+        if (!isDiverged && hasAbandonedHistory(fetch)) {
+            reportAbandonedHistory(follower, previous);
+            isDiverged = true;
+        }
         FetchReply.Builder reply =
                 FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
         boolean mayDiscard = isSearched.test(follower, fetch);
@@ -135,6 +152,42 @@ public final class LogServer implements StateListener {
         }
         context.send(follower, Protos.createReply(held.request()).setFetchReply(reply));
         return true;
+    }
+
+    /**
+     * Returns whether the sender of {@code fetch} has committed records that an undetected rollback has lost. While a seal's
+     * assumption is open, it keeps them, because they start a restore epoch.
+     */
+    private boolean hasAbandonedHistory(Fetch fetch) {
+        LedgerBook ledgers = context.getState().getLedgers();
+        return (ledgers.conflictsWith(fetch.getEpochHistory())
+                        || ledgers.wasNeverCommitted(
+                                fetch.getCommitted(), context.getState().getApplied()))
+                && ledgers.findPossibleRestore().isEmpty()
+                // Otherwise this node may be the one with the abandoned history.
+                && isConfirmedPrimary.getAsBoolean();
+    }
+
+    /** The condition outlasts the follower's reload, because only an operator can judge the archived payouts. */
+    private void reportAbandonedHistory(String follower, LogPoint committed) {
+        String message =
+                ("It had committed records up to epoch=%d position=%d that shard %d lacks, so the other processes were"
+                                + " probably started on old disks. It archives its data and reloads. Acknowledged payouts may be"
+                                + " only in that archive.")
+                        .formatted(committed.getEpoch(), committed.getPosition(), context.shard());
+        if (reportedFollowers.add(follower)) {
+            LOG.error("node={} has an abandoned history: {}", follower, message);
+        }
+        context.environment()
+                .conditions()
+                .raise(
+                        "abandoned_history",
+                        Severity.CRITICAL,
+                        follower,
+                        message,
+                        ("Keep its archives. Pause the outbox, and repeat the payrolls, cancellations and pauses that followed"
+                                        + " the copy of the disks. Then resume, and restart %s to clear this condition.")
+                                .formatted(context.getName()));
     }
 
     public void receiveChunkRead(String peer, Envelope request) {

@@ -72,9 +72,9 @@ public final class SnapshotLoader implements StateTransfer.Listener {
         return Optional.ofNullable(transfer).map(StateTransfer::getSource);
     }
 
-    /** Archives the log and the state, which have records that a forced failover discarded, and leaves the node empty. */
+    /** Archives the log and the state, which have records that the shard's history lacks, and leaves the node empty. */
     void archiveDivergedData() {
-        LOG.info("Archiving the log and the state, which diverged at a forced failover");
+        LOG.info("Archiving the log and the state, which diverged at a forced failover or a rollback");
         cancel();
         ShardLog log = context.getLog();
         log.archiveAfter(log.getBase().getPosition());

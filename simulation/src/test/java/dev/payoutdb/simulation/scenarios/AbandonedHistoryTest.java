@@ -1,0 +1,106 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Condition;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.simulation.cluster.ClusterImage;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every disk but one replica's is rolled back, and that replica is cut off until the shard has signed off. */
+class AbandonedHistoryTest extends Scenario {
+    private static final int ABANDONED_PAYOUT_COUNT = 10;
+
+    private PacketFilter isolation;
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, false", "2, 30, false", "3, 2, true", "4, 30, true"})
+    void reloadsAndReportsTheReplica(long seed, int newPayoutCount, boolean hasLaterEpoch) {
+        List<String> abandonedKeys = rollBackOtherMachines(seed);
+        List<String> newKeys = writePayouts(newPayoutCount);
+        if (hasLaterEpoch) {
+            awaitPromotionAfter(() -> operator.switchOver(0, ""));
+        }
+
+        isolation.remove();
+        cluster.runFor(OBSERVATION_MS);
+
+        ShardState state = westReplica.getNode().getState();
+        assertThat(newKeys).allMatch(key -> state.findPayout(key) != null);
+        assertThat(abandonedKeys).allMatch(key -> state.findPayout(key) == null);
+        assertThat(listReportedNodes()).containsExactly(westReplica.getName());
+        operator.setOutboxPaused(0, false);
+    }
+
+    @SeededTest
+    void provesNoFreshnessBeforeTheReplicaHasReloaded(long seed) {
+        rollBackOtherMachines(seed);
+        writePayouts(2);
+        PacketFilter fetches = network.dropPackets(matchFrom(westReplica, MessageCase.FETCH));
+        List<Packet> replies = recordPackets(matchTo(westReplica, MessageCase.FRESHNESS_REPLY));
+
+        isolation.remove();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(replies).isEmpty();
+        fetches.remove();
+        runUntil("the primary answers a probe", () -> !replies.isEmpty());
+        assertThat(countPath("fetch.diverged")).isPositive();
+        operator.setOutboxPaused(0, false);
+    }
+
+    @SeededTest
+    void keepsTheDataOfAReplicaThatHasOnlyMissedEpochs(long seed) {
+        start(seed);
+        writePayouts(3);
+        cluster.runFor(1_000);
+        cluster.getMachines().forEach(Machine::cutPower);
+        startOtherMachines();
+        writePayouts(3);
+        awaitPromotionAfter(cluster.getPrimary(0)::crash);
+        String key = writePayout();
+
+        westReplica.start();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(westReplica.getNode().getState().findPayout(key)).isNotNull();
+        assertThat(westReplica.getNode().getStatus().hasStalenessMs()).isTrue();
+        assertThat(countPath("fetch.diverged")).isZero();
+        assertThat(listReportedNodes()).isEmpty();
+    }
+
+    /** Returns the keys that only the isolated {@code westReplica} still has. None was sent, so the bank's log agrees. */
+    private List<String> rollBackOtherMachines(long seed) {
+        start(seed);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(westReplica)));
+        startOtherMachines();
+        List<String> abandonedKeys = writePayouts(ABANDONED_PAYOUT_COUNT);
+        cluster.runFor(2_000);
+        // The monitor cannot open a log with rolled-back records, so the replica keeps running.
+        isolation = isolate(westReplica);
+        image.restoreDisks();
+        startOtherMachines();
+        return abandonedKeys;
+    }
+
+    private void startOtherMachines() {
+        awaitPromotionAfter(() -> cluster.getOtherMachines(List.of(westReplica)).forEach(Machine::start));
+        awaitSignOff();
+        cluster.runFor(OBSERVATION_MS);
+    }
+
+    private List<String> listReportedNodes() {
+        return cluster.getPrimary(0).listConditions().stream()
+                .filter(condition -> condition.getCode().equals("abandoned_history"))
+                .map(Condition::getSubject)
+                .toList();
+    }
+}
