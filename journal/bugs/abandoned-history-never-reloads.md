@@ -14,16 +14,17 @@ The follower archives its data and reloads, and the primary raises `abandoned_hi
 - While the assumption is open, the follower keeps its records, because they start a restore epoch.
 - A primary whose appends the witnesses do not accept tells nobody. It may be the one with the abandoned history.
 
-The primary answers a follower's freshness probes only once a report of that incarnation has shown the same history. The report must cover
-the epoch of its last durable record, because a restarted node reports the hash of an older state while it replays its log.
+The primary answers a follower's freshness probes only once a fetch or a report of that incarnation has shown the same history. Its hash must cover
+the epoch of the last committed record, because a restarted node sends the hash of an older state while it replays its log.
 
 **Not fixed here.** A node can be promoted, or answer a read that needs no proof, before it has met the primary. After such a promotion, the other nodes
 are the ones that archive their data. A node whose abandoned epoch is above the primary's ignores its announcements, and is told only once the shard reaches that epoch.
 A node that fetches before it has replayed the start of a reused epoch can still get records of the other history before it is told.
 
-**Failed attempts.** The simulation's monitor cannot open a log with rolled-back records. So the tests isolate the node, and its restart was checked only on a local cluster.
+**Failed attempts.** At first only reports counted. A node's first report has no position, so every start delayed the first proof by 200 ms, and a node that repairs its state, and sends no reports, got none.
+The simulation's monitor cannot open a log with rolled-back records. So the tests isolate the node, and its restart was checked only on a local cluster.
 
-**Cost.** A node's first proof after its start can wait for one more report, about 200 ms. A node that repairs its state sends no reports, so a new primary gives it no proof until the repair ends.
+**Cost.** A restarted node gets no proof until it has replayed the last epoch start in its log.
 The condition is in the memory of the node that raised it, and ends with that process. The error stays in its log.
 
 **Test.** `AbandonedHistoryTest`.

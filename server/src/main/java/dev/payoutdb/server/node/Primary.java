@@ -237,6 +237,10 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
             }
             case FOLLOWER_REPORT -> receiveFollowerReport(peer, envelope.getFollowerReport());
+            case FETCH -> {
+                runIf(isActive(), () -> followers.verifyHistory(peer, envelope.getFetch()));
+                return false;
+            }
             case FRESHNESS_PROBE -> {
                 // A proof compares only epochs and positions, which another history may have used too.
                 return !followers.hasVerifiedHistory(peer);

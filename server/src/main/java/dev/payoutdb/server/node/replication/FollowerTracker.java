@@ -2,6 +2,8 @@ package dev.payoutdb.server.node.replication;
 
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
+import dev.payoutdb.core.proto.EpochHistory;
+import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
@@ -95,16 +97,26 @@ public final class FollowerTracker {
         updatePositions();
     }
 
-    /** Compares the history in {@code report} with this node's, which must include its own epoch start. */
+    /** As {@link #verifyHistory(String, Fetch)}, for a follower that may be too busy to fetch. Position 0 reports nothing. */
     public void verifyHistory(String follower, FollowerReport report) {
+        if (report.getDurable().getPosition() > 0) {
+            verifyHistory(follower, report.getIncarnation(), report.getDurable(), report.getEpochHistory());
+        }
+    }
+
+    /** Compares the history in {@code fetch} with this node's, which must include its own epoch start. */
+    public void verifyHistory(String follower, Fetch fetch) {
+        verifyHistory(follower, fetch.getIncarnation(), fetch.getCommitted(), fetch.getEpochHistory());
+    }
+
+    private void verifyHistory(String follower, long incarnation, LogPoint committed, EpochHistory history) {
         LedgerBook ledgers = context.getState().getLedgers();
-        LogPoint durable = report.getDurable();
-        if (ledgers.conflictsWith(report.getEpochHistory())
-                || ledgers.wasNeverCommitted(durable, context.getState().getApplied())) {
+        if (ledgers.conflictsWith(history)
+                || ledgers.wasNeverCommitted(committed, context.getState().getApplied())) {
             verifiedIncarnations.remove(follower);
-        } else if (durable.getPosition() > 0 && report.getEpochHistory().getLastEpoch() >= durable.getEpoch()) {
+        } else if (history.getLastEpoch() >= committed.getEpoch()) {
             // The hash covers only applied epoch starts, and a restarted node may still be replaying its log.
-            verifiedIncarnations.put(follower, report.getIncarnation());
+            verifiedIncarnations.put(follower, incarnation);
         }
     }
 
