@@ -65,7 +65,7 @@ class ReusedEpochTest extends Scenario {
         cluster.runFor(OBSERVATION_MS);
         List<Result<WrittenPayout>> results = awaitResult(onResults -> createSession()
                 .writePayouts(
-                        Stream.generate(this::createRequest).limit(payoutCount).toList(), onResults::accept));
+                        Stream.generate(this::createRequest).limit(payoutCount).toList(), onResults));
         assertThat(results).hasOnlyElementsOfType(Result.Success.class);
         cluster.runFor(2_000);
         cluster.getMachines().forEach(Machine::cutPower);
