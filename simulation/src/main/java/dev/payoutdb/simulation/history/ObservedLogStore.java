@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.witness.WitnessStorage;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
@@ -24,7 +25,7 @@ final class ObservedLogStore implements LogStore {
     private final ProtocolMonitor monitor;
     private final KnownChunk.DiskId disk;
     private final boolean isNode;
-    private final Map<Integer, ShardLog> logs = new HashMap<>();
+    private final Map<Integer, ObservedLog> logs = new HashMap<>();
     private final List<KnownChunk> unsyncedBodies = new ArrayList<>();
     /** The last record that this process has created as a primary, and the last of those that it has fsynced. */
     private LogPoint createdEnd = LogPoint.getDefaultInstance();
@@ -51,6 +52,7 @@ final class ObservedLogStore implements LogStore {
         LogPoint coveredEnd = createdEnd;
         delegate.sync(() -> {
             syncedCreatedEnd = coveredEnd;
+            logs.values().forEach(ObservedLog::recordFsyncedCommits);
             covered.forEach(chunk -> chunk.addSyncedBodyHolder(disk));
             onDurable.run();
         });
@@ -195,6 +197,18 @@ final class ObservedLogStore implements LogStore {
                 }
             }
             log.markCommitted(position);
+            recordFsyncedCommits();
+        }
+
+        /** The fsync of a primary's own record also covers the committed records that it has copied before it. */
+        private void recordFsyncedCommits() {
+            long position = Math.min(log.getCommittedPosition(), syncedCreatedEnd.getPosition());
+            if (isNode
+                    && position > log.getBase().getPosition()
+                    && LogSummaries.contains(log.getSummary(), syncedCreatedEnd)) {
+                monitor.recordFsynced(
+                        disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));
+            }
         }
 
         @Override

@@ -1,0 +1,14 @@
+# The simulation did not count a new primary's copied records as fsynced
+
+**Found by** seed 13100111.
+
+**Symptom.** `evidence-discarded-early`: a full witness trimmed through position 208 during a recovery, while the monitor had 207 for the east region.
+
+**Cause.** The check was wrong. The new primary in that region had copied positions 208 to 258, and had fsynced its epoch start after them.
+The monitor counted a primary's fsync only for the records of its own epoch, and `RecoveryTrimmer` trims before any of those is committed.
+
+**Fix.** Once the fsync of a record that a node has created completes, `ObservedLogStore` counts the node's committed records before it. Nothing is counted before that fsync.
+
+**Cost.** None. The product is unchanged.
+
+**Test.** The seed failed before the change and passes after it. It has no scripted test. The mutant `trim-rule` shows that the check can still fail.
