@@ -12,12 +12,20 @@ The advice was to start every node. The old replica became the primary within 3 
 **Fix.** Followers already report to all nodes while they suspect the primary. `CommittedPoints` keeps those reports. If a seal would only assume that the witnesses are current,
 a report beyond their logs blocks every unforced candidacy. A report does not expire, because its node may only be paused. A candidate waits up to 3 s for the nodes that have not reported.
 
-Blocking only for an epoch that the coordinators know was considered, and would have left `RestoreTest` unchanged. It was rejected, because coordinators and witnesses can share machines and snapshots.
-On real processes, the current disks kept all 20 payouts. So did a forced failover, with the coordinators on old disks too.
+On real processes, the witnesses' current disks then kept all 20 payouts.
 
-**Cost.** After a full stop with a node missing, a promotion can take 3 s longer. A rollback that spares one running node now needs a forced failover, which keeps that node's payouts.
-It used to start a restore by itself, which dropped them. So `RestoreTest.detectsOldDisksByAFollowerThatKeptItsOwn` now holds back the follower's reports until the promotion.
+**Two regressions of the first version.** It blocked for any such report, so that old coordinators would be covered too. A model that tested it found both on real processes:
 
-**Limit.** If every current node is stopped or cut off for those 3 s, an old node is promoted, as in any [undeclared restore](../restores.md).
+- A replica with the longer, abandoned history of a [reused epoch](reused-epoch-passes-as-current.md) blocked four current nodes after a power cut. The advised forced failover chose that replica, and lost 20 of 20 payouts.
+- With old coordinators, the advised forced failover took an epoch number of the lost history, and a lost session got 404 instead of `token_lost`. The restore that used to start jumps the epoch.
 
-**Tests.** In `OldWitnessDisksTest`: `promotesNoOldNodeThatStartsWithTheOthers` and `promotesNoOldNodeThatStartsLater`.
+`RestoreTest.detectsOldDisksByAFollowerThatKeptItsOwn` had failed under that version, and was wrongly adapted to it. It is unchanged again.
+A report now counts only if its history does not conflict with the candidate's, and its epoch is one that the coordinators, the witnesses or the candidate know.
+
+**Cost.** After a full stop with a node missing, a promotion can take 3 s longer.
+
+**Not fixed.** An old node is still promoted if the coordinators lack the current nodes' epoch too, or if every current node is stopped or cut off for those 3 s.
+That is an [undeclared restore](../restores.md), which those nodes' reports then reveal.
+
+**Tests.** In `OldWitnessDisksTest`: `promotesNoOldNodeThatStartsWithTheOthers` and `promotesNoOldNodeThatStartsLater`. `promotesNoOldNodeOverOldWitnessesAndCoordinators` is expected to fail.
+`AbandonedHistoryTest.promotesACurrentNodeIfTheReplicaReturnsWithAPowerCut` shows the first regression.

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every disk but one replica's is rolled back, and that replica is cut off until the shard has signed off. */
-class AbandonedHistoryTest extends Scenario {
+class AbandonedHistoryTest extends ForcedScenario {
     private static final int ABANDONED_PAYOUT_COUNT = 10;
 
     private PacketFilter isolation;
@@ -36,6 +36,25 @@ class AbandonedHistoryTest extends Scenario {
         assertThat(abandonedKeys).allMatch(key -> state.findPayout(key) == null);
         assertThat(listReportedNodes()).containsExactly(westReplica.getName());
         operator.setOutboxPaused(0, false);
+    }
+
+    @SeededTest
+    void promotesACurrentNodeIfTheReplicaReturnsWithAPowerCut(long seed) {
+        rollBackOtherMachines(seed);
+        List<String> newKeys = writePayouts(2);
+        cluster.runFor(2_000);
+        List<Machine> machines = cluster.getOtherMachines(List.of(westReplica));
+        machines.forEach(Machine::cutPower);
+        isolation.remove();
+
+        awaitPromotionAfter(() -> machines.forEach(Machine::start));
+
+        cluster.runFor(OBSERVATION_MS);
+        ShardState state = cluster.getPrimary(0).getNode().getState();
+        assertThat(newKeys).allMatch(key -> state.findPayout(key) != null);
+        runUntil("a restore epoch starts", () -> getNewestLedger().getStart().hasRestore());
+        cluster.runFor(3_000);
+        confirmAndSignOff();
     }
 
     @SeededTest

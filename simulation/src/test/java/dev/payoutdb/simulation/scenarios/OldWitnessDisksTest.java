@@ -10,9 +10,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three witnesses start from old disks, and nodes have later records. */
 class OldWitnessDisksTest extends Scenario {
+    /** False if the run ends with a violation, so that the final audit would fail too. */
+    private boolean isAuditable = true;
+
+    @Override
+    @AfterEach
+    void auditFinalState() {
+        if (isAuditable) {
+            super.auditFinalState();
+        }
+    }
+
     @SeededTest
     void reportsOldWitnessDisksAndContinuesWithTheCurrentOnes(long seed) {
         start(seed);
@@ -53,6 +67,33 @@ class OldWitnessDisksTest extends Scenario {
             cluster.runFor(TIMEOUT_MS);
             eastReplica.start();
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node with an epoch that the coordinators lack may have an abandoned history",
+            withExceptions = AssertionError.class)
+    void promotesNoOldNodeOverOldWitnessesAndCoordinators() {
+        runSetUp(() -> {
+            start(2);
+            cluster.getMachines().forEach(Machine::cutPower);
+            List<Machine> machines = cluster.getOtherMachines(List.of(firstPrimary, standby));
+            Map<Machine, Machine.DiskImage> oldDisks = new LinkedHashMap<>();
+            machines.forEach(machine -> oldDisks.put(machine, machine.copyDisk()));
+            awaitPromotionAfter(cluster::healAll);
+            awaitSignOff();
+            writePayout();
+            cluster.runFor(OBSERVATION_MS);
+            cluster.getMachines().forEach(Machine::cutPower);
+            oldDisks.forEach(Machine::restoreDisk);
+        });
+        isAuditable = false;
+
+        cluster.healAll();
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(eastReplica.listConditions())
+                .anySatisfy(condition -> assertThat(condition.getMessage()).contains("old disks"));
     }
 
     /** The replica stops with the copy of the witnesses' disks, so their old logs continue its own. */

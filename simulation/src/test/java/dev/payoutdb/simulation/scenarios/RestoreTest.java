@@ -244,10 +244,6 @@ class RestoreTest extends ForcedScenario {
     @SeededTest
     void detectsOldDisksByAFollowerThatKeptItsOwn(long seed) {
         restoreAllButOneReplica(seed, new ClusterConfig());
-        // An earlier report would prevent the promotion.
-        PacketFilter reports = network.dropPackets(matchFrom(eastReplica, MessageCase.FOLLOWER_REPORT));
-        awaitPromotionAfter(() -> {});
-        reports.remove();
 
         awaitRestoreEpochs();
         confirmAndSignOff();

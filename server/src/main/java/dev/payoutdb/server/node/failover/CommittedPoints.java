@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -23,8 +24,10 @@ final class CommittedPoints {
         this.context = context;
     }
 
-    void recordPoint(String node, LogPoint committed) {
-        points.put(node, committed);
+    /** A history that conflicts with this node's does not continue it, so its point counts as position 0. */
+    void recordReport(String node, FollowerReport report) {
+        boolean hasOtherHistory = context.getState().getLedgers().conflictsWith(report.getEpochHistory());
+        points.put(node, hasOtherHistory ? LogPoint.getDefaultInstance() : report.getDurable());
     }
 
     /** Forgets the points once a primary is back, because the nodes then report only to it. */
@@ -37,8 +40,10 @@ final class CommittedPoints {
         return suspectedMs < REPORT_TIMEOUT_MS && !points.keySet().containsAll(context.getPeerNodes());
     }
 
-    Optional<Map.Entry<String, LogPoint>> findNodeAheadOf(LogSummary evidence) {
+    /** A point after {@code highestEpoch} may be of an abandoned history. It starts a restore after the promotion instead. */
+    Optional<Map.Entry<String, LogPoint>> findNodeAheadOf(LogSummary evidence, long highestEpoch) {
         return points.entrySet().stream()
+                .filter(entry -> entry.getValue().getEpoch() <= highestEpoch)
                 .filter(entry -> isAheadOf(entry.getValue(), evidence))
                 .max(Map.Entry.comparingByValue(
                         Comparator.comparingLong(LogPoint::getEpoch).thenComparingLong(LogPoint::getPosition)));

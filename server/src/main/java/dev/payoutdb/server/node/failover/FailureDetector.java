@@ -180,7 +180,7 @@ public final class FailureDetector {
     /** Takes in the report that another follower sends to all nodes while it suspects the primary. */
     public void receiveFollowerReport(String node, FollowerReport report) {
         survey.observeNode(node, report.getDurable().getEpoch());
-        peerPoints.recordPoint(node, report.getDurable());
+        peerPoints.recordReport(node, report);
     }
 
     /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
@@ -339,7 +339,8 @@ public final class FailureDetector {
             return false;
         }
         LogSummary evidence = SealQuorum.selectEvidence(statuses, survey.getForcedEpoch());
-        Optional<Map.Entry<String, LogPoint>> nodeAhead = peerPoints.findNodeAheadOf(evidence);
+        Optional<Map.Entry<String, LogPoint>> nodeAhead =
+                peerPoints.findNodeAheadOf(evidence, survey.getHighestEpoch());
         nodeAhead.ifPresent(entry -> preconditions.reportOldWitnessDisks(
                 evidence.getEndPosition(), entry.getKey(), entry.getValue().getPosition()));
         return nodeAhead.isPresent() || peerPoints.awaitsReports(context.getMonotonicMs() - unsuspectedAtMs);
