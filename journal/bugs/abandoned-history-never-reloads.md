@@ -23,6 +23,7 @@ A node that fetches before it has replayed the start of a reused epoch can still
 
 **Failed attempts.** At first only reports counted. A node's first report has no position, so every start delayed the first proof by 200 ms, and a node that repairs its state, and sends no reports, got none.
 The simulation's monitor cannot open a log with rolled-back records. So the tests isolate the node, and its restart was checked only on a local cluster.
+A reviewing model suspects that a repairing node still gets no proof after a restart or from a new primary. That was not tested.
 
 **Cost.** A restarted node gets no proof until it has replayed the last epoch start in its log.
 The condition is in the memory of the node that raised it, and ends with that process. The error stays in its log.

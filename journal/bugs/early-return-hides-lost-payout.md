@@ -14,9 +14,11 @@ The detection of old disks had a related mistake. After a whole return, a payout
 The primary then withdraws the return's alarm with a `MATCHED_RETURN` record. The return of a payout that is in no batch now disproves a seal's assumption, as its receipt would.
 Only the records that the primary appends have changed, so 0.6.0 applies them to the same state.
 
-**Failed attempts.** None. Dropping the return in a preview was not tried, because it would not cover a return that was stored before the ledger opened.
+**Failed attempts.** At first only a whole return disproved the assumption. A model that tested it hid old disks with a partial one, and a cancelled payout was paid. The amount no longer matters.
+Dropping the return in a preview was not tried, because it would not cover a return that was stored before the ledger opened.
 
 **Cost.** The alarm stays for an operator to accept if the primary fails between the rebuilt payout and the withdrawal.
 A key whose receipt 0.6.0 has already stored as unexplained is not rebuilt.
 
 **Test.** `EarlyReturnTest`. The simulation's model of the log now knows that a stored whole return gives a new payout its receipt.
+A model that reviewed this found it as strict as before, except that it does not compare the returned receipt's ID.

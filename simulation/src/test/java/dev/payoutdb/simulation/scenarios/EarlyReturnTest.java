@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bank's log shows the return of a lost payment before its receipt, which appears within the lag bound. */
 class EarlyReturnTest extends ForcedScenario {
@@ -87,20 +88,21 @@ class EarlyReturnTest extends ForcedScenario {
                 ErrorCode.INVALID_REQUEST);
     }
 
-    @Test
-    void detectsOldDisksByTheReturnOfAPayoutThatLooksUnsent() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void detectsOldDisksByTheReturnOfAPayoutThatLooksUnsent(boolean isWholeReturn) {
         startCluster(Recovery.OLD_DISKS);
         setBankConnected(false);
         cluster.runFor(1_000);
         PayoutRequest request = createRequest();
         write(createSession(), request);
         Runnable recover = beginLostHistory(Recovery.OLD_DISKS);
-        payAndReturn(request, true);
+        payAndReturn(request, isWholeReturn);
 
         recover.run();
         confirmAndSignOff(0);
 
-        assertThat(readPayout(request.getIdempotencyKey()).hasBankReturn()).isTrue();
+        assertThat(readPayout(request.getIdempotencyKey()).hasBankReturn()).isEqualTo(isWholeReturn);
     }
 
     @Test

@@ -196,8 +196,7 @@ final class ReceiptVerifier {
                 && (PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy())
                 && payout.getReceiptId().isEmpty()
                 && !unappliedReceipts.containsKey(returned.getIdempotencyKey())
-                && !PayoutReturns.hasReceipt(payout, returned.getReturnedReceiptId())
-                && PayoutReturns.matchesPayout(PayoutReturns.create(returned), payout);
+                && !PayoutReturns.hasReceipt(payout, returned.getReturnedReceiptId());
     }
 
     /** Applying the record decides whether the return is whole, because only then are the payout's receipts known. */
