@@ -163,6 +163,45 @@ class CorrectedFileIT extends AbstractCommandTest {
     }
 
     @Test
+    void paysStoppedWagesOfTwoRunsInTwoCorrections() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelTwoRunsAndCorrectFirst();
+        for (String amount : List.of("9.50", "9.75")) {
+            assertRefusal("third-1,w1," + amount + "\n", "second-1", "--corrects=a", "--corrects=b");
+        }
+        runCommand(0, "pay", writePayroll("third-1,w1,1.00\n"), "--pay-run=third", "--corrects=a", "--corrects=b");
+        assertRefusal("fourth-1,w1,1.00\n", "third-1", "--corrects=a", "--corrects=b");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A correction's payout does not name the stopped wage that it pays",
+            withExceptions = AssertionError.class)
+    void paysChangedWageOfSecondRunInSecondCorrection() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelTwoRunsAndCorrectFirst();
+        runCommand(0, "pay", writePayroll("third-1,w1,1.25\n"), "--pay-run=third", "--corrects=a", "--corrects=b");
+    }
+
+    private void cancelTwoRunsAndCorrectFirst() throws IOException {
+        cancelRun("a", "wrong-a2,w2,9.50\n", "wrong-a1,w1,9.50\n");
+        cancelRun("b", "wrong-b3,w3,1.00\n", "wrong-b1,w1,1.00\n");
+        runCommand(0, "pay", writePayroll("second-1,w1,9.50\n"), "--pay-run=second", "--corrects=a", "--corrects=b");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The accounts of an earlier correction are not indexed by spelling or destination",
+            withExceptions = AssertionError.class)
+    void refusesWageThatAnotherCorrectionHasPaidUnderOtherAccountId() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("a", "wrong-1,w1,7.00\n", "wrong-2,E00417,9.50\n");
+        String path = writePayees("second-2,E00417,10004444,Cy Lee,9.50\n");
+        runCommand(0, "pay", path, "--pay-run=second", "--corrects=a");
+        runCommand(5, "pay", writePayees("third-2,E417,10004444,Cy Lee,9.50\n"), "--pay-run=third", "--corrects=a");
+    }
+
+    @Test
     void advisesPayingStoppedWorkerWithAccountIdOfTooLateWorker() throws IOException {
         startCluster(createOptions(), "east");
         cancelRunOfPayees();
