@@ -65,8 +65,8 @@ power loss of all machines. 164 unsent payouts became `uncertain`, as documented
 | Finding | Outcome |
 |---|---|
 | A declined or cancelled payout near 8 KiB could not be reissued, because the replacement's keys exceeded the limit. | Fixed in `553d5db6` |
-| After a restore, a cancelled pay run whose payouts had all reached the bank no longer existed. Cancelling it again got 404, so a later payout of that run would be paid. | **Open,** and documented as a limit of restores. The check is unchanged, and failed again at `61a01b3b`. |
-| In one of three upgrade runs, one bulk resolution of 28 uncertain payouts had no effect, within 5 s of an automatic return. The client neither recorded the reply nor retried. | **Open;** the cause is unknown. The payouts stayed `uncertain` and unsent, and `status` said so. The same request succeeded after a restart. |
+| After a restore, a cancelled pay run whose payouts had all reached the bank no longer existed. Cancelling it again got 404, so a later payout of that run would be paid. | **Open,** and documented as a limit of restores. The check is unchanged, and failed again at `61a01b3b`. Fixed in 0.5.0. |
+| In one of three upgrade runs, one bulk resolution of 28 uncertain payouts had no effect, within 5 s of an automatic return. The client neither recorded the reply nor retried. | **Open;** the cause is unknown. The payouts stayed `uncertain` and unsent, and `status` said so. The same request succeeded after a restart. A [bug that 0.5.0 fixed](bugs/switchover-drops-operator-actions.md) probably explains it. |
 
 Five checks were corrected after they had failed. A second model found the first four strict, but saw two of them only in their final form. Nobody else has read the fifth.
 

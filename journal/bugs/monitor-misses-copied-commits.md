@@ -1,6 +1,6 @@
 # The simulation did not count a new primary's copied records as fsynced
 
-**Found by** seed 13100111.
+**Found by** seed 13100111, and then by seed 12004760.
 
 **Symptom.** `evidence-discarded-early`: a full witness trimmed through position 208 during a recovery, while the monitor had 207 for the east region.
 
@@ -11,4 +11,4 @@ The monitor counted a primary's fsync only for the records of its own epoch, and
 
 **Cost.** None. The product is unchanged.
 
-**Test.** The seed failed before the change and passes after it. It has no scripted test. The mutant `trim-rule` shows that the check can still fail.
+**Test.** Both seeds failed before the change and passed after it. There is no scripted test.
