@@ -4,9 +4,13 @@
 
 **Symptom.** Two complete files had `--corrects january` and different run IDs. One had `E00417` and the other `E417`, with the same holder, bank numbers and amount. Both paid the worker, with exit code 0. Unrelated IDs do the same. `417` for `00417` is refused.
 
-**Cause.** `CancelledRuns.listTooLateAccounts` indexes only the cancelled runs by spelling and destination. The payouts of an earlier correction are found only under the row's own ID or a common spelling of it.
+**Cause.** `CancelledRuns.listTooLateAccounts` indexed only the cancelled runs by spelling and destination. The payouts of an earlier correction were found only under the row's own ID or a common spelling of it.
 
-**Still open.** No fix was tried, for lack of time to test one. The likely fix also indexes the unstopped payouts of the runs from `collectCorrectionIds`, except the file's own run.
-It needs tests for wrong refusals: under another ID, a worker's second stopped wage may look like a repetition of the first.
+**Fix.** With `--corrects`, the paid accounts of each earlier correction are indexed by the spellings of their IDs too.
 
-**Test.** `CorrectedFileIT.refusesWageThatAnotherCorrectionHasPaidUnderOtherAccountId` is expected to fail.
+**Still open.** Unrelated IDs are paid twice. An index by destination was rejected without a trial: a correction in several parts lacks the other parts' workers,
+so a colleague with the same bank, amount and surname would look unique, and be refused.
+
+**Cost.** `pay --corrects` lists each earlier correction once.
+
+**Tests.** `CorrectedFileIT.refusesWageThatAnotherCorrectionHasPaidUnderOtherSpelling`, whose refusal was an expected failure before the fix. `refusesWageThatAnotherCorrectionHasPaidUnderOtherAccountId` is expected to fail.

@@ -190,15 +190,25 @@ class CorrectedFileIT extends AbstractCommandTest {
     }
 
     @Test
+    void refusesWageThatAnotherCorrectionHasPaidUnderOtherSpelling() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("a", "wrong-1,w1,7.00\n", "wrong-2,E00417,9.50\nwrong-3,E00418,9.50\n");
+        String path = writePayees("second-2,E00417,10004444,Cy Lee,9.50\n");
+        runCommand(0, "pay", path, "--pay-run=second", "--corrects=a");
+        runCommand(5, "pay", writePayees("third-2,E417,10004444,Cy Lee,9.50\n"), "--pay-run=third", "--corrects=a");
+        runCommand(0, "pay", writePayees("fourth-3,E418,10005555,Al Lee,9.50\n"), "--pay-run=fourth", "--corrects=a");
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "The accounts of an earlier correction are not indexed by spelling or destination",
+            value = "The accounts of an earlier correction are not indexed by destination",
             withExceptions = AssertionError.class)
     void refusesWageThatAnotherCorrectionHasPaidUnderOtherAccountId() throws IOException {
         startCluster(createOptions(), "east");
         cancelRun("a", "wrong-1,w1,7.00\n", "wrong-2,E00417,9.50\n");
         String path = writePayees("second-2,E00417,10004444,Cy Lee,9.50\n");
         runCommand(0, "pay", path, "--pay-run=second", "--corrects=a");
-        runCommand(5, "pay", writePayees("third-2,E417,10004444,Cy Lee,9.50\n"), "--pay-run=third", "--corrects=a");
+        runCommand(5, "pay", writePayees("third-2,clee,10004444,Cy Lee,9.50\n"), "--pay-run=third", "--corrects=a");
     }
 
     @Test

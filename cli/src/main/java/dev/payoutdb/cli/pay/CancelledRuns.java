@@ -112,6 +112,7 @@ final class CancelledRuns {
     private final Set<String> relatedRunIds = ConcurrentHashMap.newKeySet();
 
     private final Map<String, TooLateAccounts> tooLateAccountsByRunId = new ConcurrentHashMap<>();
+    private final Map<String, TooLateAccounts> paidAccountsByCorrectionId = new ConcurrentHashMap<>();
 
     /** The rows that have the account ID and the amount of a stopped wage of each run. Guarded by {@code this}. */
     private final Map<String, BitSet> stoppedRowNumbersByRunId = new HashMap<>();
@@ -145,7 +146,7 @@ final class CancelledRuns {
     }
 
     /**
-     * Returns the too-late accounts of each related run. {@code onSkippedShard} gets each of {@code rows} that an omitted shard may have
+     * Returns the too-late accounts of each related run, and the paid accounts of each earlier correction. {@code onSkippedShard} gets each of {@code rows} that an omitted shard may have
      * paid under another account ID. Without {@code --corrects}, a row that repeats a stopped wage is exempt.
      */
     List<TooLateAccounts> readTooLateAccounts(
@@ -164,7 +165,26 @@ final class CancelledRuns {
             }
             indexes.add(accounts);
         }
+        Set<String> correctionIds = new HashSet<>();
+        options.correctedRunIds.forEach(runId -> collectCorrectionIds(client, runId, correctionIds));
+        // A restore may have lost a correction's run.
+        correctionIds.removeIf(runId -> runId.equals(options.payRun)
+                || relatedRunIds.contains(runId)
+                || findSummary(client, runId).isEmpty());
+        for (String runId : correctionIds) {
+            indexes.add(paidAccountsByCorrectionId.computeIfAbsent(runId, _ -> listPaidAccounts(client, runId)));
+        }
         return indexes;
+    }
+
+    /** Indexes a correction only by account ID. It lacks the workers of the other corrections, who could match its names. */
+    private static TooLateAccounts listPaidAccounts(PayoutdbClient client, String correctionId) {
+        Set<String> accountIds = new ObjectOpenHashSet<>();
+        client.openSession().openPayRun(correctionId).listPayouts(null).stream()
+                .filter(payout -> !isStopped(payout))
+                .forEach(payout -> accountIds.add(payout.accountId()));
+        return new TooLateAccounts(
+                accountIds, new AccountIdIndex(List.copyOf(accountIds)), new PayeeIndex(), List.of(), 0);
     }
 
     private synchronized void markStoppedRow(String runId, PayrollRow row) {
