@@ -17,7 +17,7 @@ Only the records that the primary appends have changed, so 0.6.0 applies them to
 **Failed attempts.** At first only a whole return disproved the assumption. A model that tested it hid old disks with a partial one, and a cancelled payout was paid. The amount no longer matters.
 Dropping the return in a preview was not tried, because it would not cover a return that was stored before the ledger opened.
 
-**Cost.** The alarm stays for an operator to accept if the primary fails between the rebuilt payout and the withdrawal.
+**Cost.** By reading, an undeclared system's early return under the key of an unsent payout can start a false restore after a power cut. The alarm stays for an operator to accept if the primary fails between the rebuilt payout and the withdrawal.
 A key whose receipt 0.6.0 has already stored as unexplained is not rebuilt.
 
 **Test.** `EarlyReturnTest`. The simulation's model of the log now knows that a stored whole return gives a new payout its receipt.

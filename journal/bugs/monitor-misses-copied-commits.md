@@ -12,3 +12,4 @@ The monitor counted a primary's fsync only for the records of its own epoch, and
 **Cost.** None. The product is unchanged.
 
 **Test.** Both seeds failed before the change and passed after it. There is no scripted test.
+A model that had not written the change read it, and found the check as strict as before.

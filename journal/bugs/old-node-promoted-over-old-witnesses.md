@@ -22,6 +22,10 @@ On real processes, the witnesses' current disks then kept all 20 payouts.
 `RestoreTest.detectsOldDisksByAFollowerThatKeptItsOwn` had failed under that version, and was wrongly adapted to it. It is unchanged again.
 A report now counts only if its history does not conflict with the candidate's, and its epoch is one that the coordinators, the witnesses or the candidate know.
 
+**A regression that remains.** The next tester interrupted a candidacy with a second power cut, so that the coordinators knew the abandoned history's epoch number. The shard was blocked again,
+and the advised forced failover lost 20 of 20 payouts, which were kept before this fix. A report has only the hash of its last epoch, so a fix needs another message field, and was not attempted.
+The fix stays, because the old bug needs only old witness disks and one stale node. `ReusedEpochLimitsTest.promotesACurrentNodeAfterAnInterruptedCandidacy` is expected to fail.
+
 **Cost.** After a full stop with a node missing, a promotion can take 3 s longer.
 
 **Not fixed.** An old node is still promoted if the coordinators lack the current nodes' epoch too, or if every current node is stopped or cut off for those 3 s.

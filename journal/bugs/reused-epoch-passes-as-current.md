@@ -16,4 +16,4 @@ The abandoned node was no longer promoted. The token's read still ended as `not_
 before its jump, since a fenced epoch may never have committed. That changes a message and a stored format, and was not attempted.
 A node that meets the primary first [now reloads](abandoned-history-never-reloads.md). The [halt of the witnesses](reused-epoch-halts-witnesses.md) has the same cause.
 
-**Tests.** Both tests of `ReusedEpochLimitsTest` are expected to fail.
+**Tests.** The tests of `ReusedEpochLimitsTest` are expected to fail.

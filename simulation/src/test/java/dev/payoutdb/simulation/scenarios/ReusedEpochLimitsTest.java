@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -57,6 +58,38 @@ class ReusedEpochLimitsTest extends Scenario {
         isolation.remove();
 
         assertNoPromotion();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An epoch that was only taken makes an abandoned history look like a later one",
+            withExceptions = AssertionError.class)
+    void promotesACurrentNodeAfterAnInterruptedCandidacy() {
+        runSetUp(() -> {
+            start(SEED);
+            List<Machine> machines = cluster.getOtherMachines(List.of(westReplica));
+            copyDisks(List.of(westReplica));
+            awaitPromotionAfter(() -> operator.switchOver(0, ""));
+            writePayouts(PAYOUT_COUNT);
+            cluster.runFor(2_000);
+            isolation = isolate(westReplica);
+            image.restoreDisks();
+            startOtherMachines(List.of(westReplica));
+
+            machines.forEach(Machine::cutPower);
+            PacketFilter seals = network.dropPackets(packet -> packet.hasKind(MessageCase.SEAL));
+            machines.forEach(Machine::start);
+            awaitMatch(seals);
+            machines.forEach(Machine::cutPower);
+            seals.remove();
+            isolation.remove();
+            machines.forEach(Machine::start);
+        });
+
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(standby.listConditions())
+                .noneSatisfy(condition -> assertThat(condition.getMessage()).contains("old disks"));
     }
 
     /** The outbox is paused, so no receipt will reveal the rollback. */
