@@ -59,6 +59,7 @@ class ConnectionPoolTest {
                     Duration.ofSeconds(30),
                     Duration.ofMillis(200),
                     () -> openConnectionCount.get() == 0);
+            awaitCloseEvents(worker);
 
             CompletableFuture<Reply> reply = sendRequest(worker);
             requests.take().response().end();
@@ -66,6 +67,17 @@ class ConnectionPoolTest {
             assertThat(reply.get().getStatus()).isEqualTo(200);
         } finally {
             vertx.close().await();
+        }
+    }
+
+    /** The pool never resends, so its event loop must first read every close. It polls a limited number of sockets between two timers. */
+    private static void awaitCloseEvents(Worker worker) throws Exception {
+        for (int count = 0; count < CONNECTION_COUNT; count += REQUESTS_PER_STEP) {
+            CompletableFuture<Boolean> timer = new CompletableFuture<>();
+            worker.execute(() -> {
+                var _ = worker.scheduleCancellable(1_000, () -> timer.complete(true));
+            });
+            timer.get();
         }
     }
 
