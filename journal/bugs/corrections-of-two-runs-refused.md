@@ -6,13 +6,12 @@
 
 **Cause.** Every payout of a correction was counted against the stopped wages of one run at a time.
 
-**Fix.** An account's only new row is exempt from that count if it and each payout of the corrections equal different stopped amounts of the corrected runs. So the account gets no more than was stopped.
+**Attempt.** An account's only new row was exempt from that count if it and each payout of the corrections equalled different stopped amounts of the corrected runs.
+A model that tested it cancelled a wage of 1,000 and its correction of 1,100, and then paid both amounts. Two versions of one wage are stored like a wage and a bonus. The attempt was undone.
 
 **Rejected without a trial.** Adding up the stopped wages of all corrected runs would accept the first wage again with a changed amount, in place of the bonus.
 
-**Cost.** None.
+**Still open.** The row is refused, with advice on how to pay it. So is a row after the next period's run counts as a correction, because it equals a wholly stopped run or has one corrected row added.
+A payout does not name the stopped wage that it pays, so these cases equal a repetition.
 
-**Still open.** The row is still refused if an amount has changed, if both runs stopped the same amount, or if the file has several rows for the account.
-It is also refused if the next period's run counts as a correction, because it equals a wholly stopped run or has one corrected row added. A payout does not name the stopped wage that it pays, so these cases equal a repetition. No fix was tried for them.
-
-**Test.** `CorrectedFileIT.paysStoppedWagesOfTwoRunsInTwoCorrections`. `paysChangedWageOfSecondRunInSecondCorrection` is expected to fail. The other open cases have no test.
+**Tests.** `CorrectedFileIT.refusesSecondCorrectionOfTwoRunsForOneAccount` shows the double payment that the attempt allowed. `paysChangedWageOfSecondRunInSecondCorrection` is expected to fail.

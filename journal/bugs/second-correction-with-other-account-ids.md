@@ -11,6 +11,7 @@
 **Still open.** Unrelated IDs are paid twice. An index by destination was rejected without a trial: a correction in several parts lacks the other parts' workers,
 so a colleague with the same bank, amount and surname would look unique, and be refused.
 
-**Cost.** `pay --corrects` lists each earlier correction once.
+**Cost.** `pay --corrects` lists each earlier correction once. A model that tested the fix found a wrong refusal: a new worker whose ID of 16 or more digits rounds to a paid one.
+No fix was attempted for that, and `paysNewWorkerWithLongIdInSecondCorrection` is expected to fail.
 
 **Tests.** `CorrectedFileIT.refusesWageThatAnotherCorrectionHasPaidUnderOtherSpelling`, whose refusal was an expected failure before the fix. `refusesWageThatAnotherCorrectionHasPaidUnderOtherAccountId` is expected to fail.

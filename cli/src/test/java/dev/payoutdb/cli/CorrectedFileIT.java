@@ -162,15 +162,25 @@ class CorrectedFileIT extends AbstractCommandTest {
         assertRefusal("third-2,w2,9.50\nthird-3,w3,9.50\n", "second-2", "--pay-run=third", "--corrects=a");
     }
 
+    /** The stopped amounts may be two versions of one wage, so the last one is refused too. */
     @Test
-    void paysStoppedWagesOfTwoRunsInTwoCorrections() throws IOException {
+    void refusesSecondCorrectionOfTwoRunsForOneAccount() throws IOException {
         startCluster(createOptions(), "east");
         cancelTwoRunsAndCorrectFirst();
-        for (String amount : List.of("9.50", "9.75")) {
+        for (String amount : List.of("9.50", "9.75", "1.00")) {
             assertRefusal("third-1,w1," + amount + "\n", "second-1", "--corrects=a", "--corrects=b");
         }
-        runCommand(0, "pay", writePayroll("third-1,w1,1.00\n"), "--pay-run=third", "--corrects=a", "--corrects=b");
-        assertRefusal("fourth-1,w1,1.00\n", "third-1", "--corrects=a", "--corrects=b");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The ID looks like the original of a rounded one", withExceptions = AssertionError.class)
+    void paysNewWorkerWithLongIdInSecondCorrection() throws IOException {
+        startCluster(createOptions(), "east");
+        cancelRun("a", "wrong-1,w1,7.00\n", "wrong-2,w2,9.50\n");
+        String path = writePayees("second-2,3143010000000000000,10004444,Cy Lee,9.50\n");
+        runCommand(0, "pay", path, "--pay-run=second", "--corrects=a", "--trust-long-numbers");
+        path = writePayees("third-3,3143010000000000901,10005555,Al Roe,8.00\n");
+        runCommand(0, "pay", path, "--pay-run=third", "--corrects=a", "--trust-long-numbers");
     }
 
     @Test

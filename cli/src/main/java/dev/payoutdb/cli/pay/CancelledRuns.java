@@ -460,52 +460,10 @@ final class CancelledRuns {
                         .ifPresent(payout -> errors.put(row.rowNumber(), createRefusal(row, payout, runId, relation)));
             }
         }
-        if (!history.isEmpty()
-                && isUnpaidStoppedWage(
-                        client, correctedRunIds, history.getFirst().accountId(), rows, chains)) {
-            return true;
-        }
         for (String runId : history.isEmpty() ? Set.<String>of() : correctedRunIds) {
             isRelated |= checkOtherCorrections(client, runId, history.getFirst().accountId(), rows, chains, errors);
         }
         return isRelated;
-    }
-
-    /**
-     * Returns whether the account's only new wage and each wage that a correction has paid equal different stopped amounts of the
-     * several {@code runIds}. An amount counts once, because two runs may have stopped the same wage.
-     */
-    private boolean isUnpaidStoppedWage(
-            PayoutdbClient client,
-            Set<String> runIds,
-            String accountId,
-            List<PayrollRow> rows,
-            List<PayoutChain> chains) {
-        if (runIds.size() < 2 || rows.size() != 1) {
-            return false;
-        }
-        Set<String> correctionIds = new HashSet<>();
-        runIds.forEach(runId -> collectCorrectionIds(client, runId, correctionIds));
-        Set<Long> stoppedHashes = new HashSet<>();
-        List<Long> wageHashes = new ArrayList<>();
-        PayoutRequest request = rows.getFirst().request();
-        wageHashes.add(hashWage(accountId, request.amountMinor(), request.currency()));
-        for (PayoutChain chain : chains) {
-            String runId = chain.payouts().getFirst().payRunId();
-            if (correctionIds.contains(runId)) {
-                chain.streamEffectivePayouts()
-                        .filter(payout -> !isStopped(payout))
-                        .forEach(
-                                payout -> wageHashes.add(hashWage(accountId, payout.amountMinor(), payout.currency())));
-            } else if (runIds.contains(runId) && isChainStopped(chain)) {
-                Payout payout = chain.payouts().getLast();
-                stoppedHashes.add(hashWage(accountId, payout.amountMinor(), payout.currency()));
-            }
-        }
-        Set<String> spellings = recordSpellings(accountId, rows);
-        return runIds.stream().allMatch(runId -> countNewWages(runId, spellings, chains) == 1)
-                && Set.copyOf(wageHashes).size() == wageHashes.size()
-                && stoppedHashes.containsAll(wageHashes);
     }
 
     /**
