@@ -153,8 +153,16 @@ public final class Machine {
         return metrics;
     }
 
+    /** A damaged row stops the process, as it does when the process answers a health query. */
     public List<Condition> listConditions() {
-        return conditions.collect();
+        try {
+            return conditions.collect();
+        } catch (DamagedStoreException error) {
+            loop.runTask(() -> {
+                throw error;
+            });
+            return List.of();
+        }
     }
 
     public List<String> listConditionCodes() {
