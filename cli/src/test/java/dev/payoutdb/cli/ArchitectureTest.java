@@ -17,6 +17,9 @@ import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.node.state.StateCaches;
+import dev.payoutdb.server.node.state.StateTables;
+import dev.payoutdb.server.node.state.store.PositionTable;
+import dev.payoutdb.server.node.state.store.RowTable;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.IdentityHashMap;
@@ -148,6 +151,16 @@ class ArchitectureTest {
                         .check(CLASSES);
             }
         }
+    }
+
+    @Test
+    void onlyTheStateUsesItsTables() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("..server.node.state..")
+                .should()
+                .dependOnClassesThat(belongToAnyOf(StateTables.class, RowTable.class, PositionTable.class))
+                .check(CLASSES);
     }
 
     @Test

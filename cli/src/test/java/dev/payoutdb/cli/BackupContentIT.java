@@ -47,8 +47,8 @@ class BackupContentIT extends AbstractCommandTest {
             CommandRun.run("backup", "verify", backup.toString()).expectExit(ExitCodes.INVALID_INPUT);
         }
 
-        assertThat(intact.required("format_version").asInt()).isEqualTo(3);
-        for (int formatVersion : List.of(2, 4)) {
+        assertThat(intact.required("format_version").asInt()).isEqualTo(4);
+        for (int formatVersion : List.of(2, 3, 5)) {
             ObjectNode other =
                     intact.deepCopy().put("format_version", formatVersion).without("manifest_sha256");
             other.put(
@@ -58,7 +58,7 @@ class BackupContentIT extends AbstractCommandTest {
                             .toString());
             Files.writeString(file, other.toString());
             CommandRun.run("backup", "verify", backup.toString())
-                    .expectExit(formatVersion == 2 ? 0 : ExitCodes.INVALID_INPUT);
+                    .expectExit(formatVersion < 4 ? 0 : ExitCodes.INVALID_INPUT);
         }
 
         ObjectNode firstVersion = intact.put("format_version", 1)

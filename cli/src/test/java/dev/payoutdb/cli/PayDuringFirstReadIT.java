@@ -8,7 +8,7 @@ import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.ApiJson;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.payoutdb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

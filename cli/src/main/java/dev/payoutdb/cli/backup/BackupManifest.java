@@ -14,7 +14,7 @@ record BackupManifest(
         long maxStalenessMs,
         List<ShardFile> shards,
         List<String> revokedTokenSha256) {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
     /** Has no {@code revoked_token_sha256} and no {@code max_staleness_ms}. */
     static final int FIRST_FORMAT_VERSION = 1;

@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Problem;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

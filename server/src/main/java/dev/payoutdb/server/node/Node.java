@@ -32,7 +32,7 @@ import dev.payoutdb.server.node.shard.LoadCounter;
 import dev.payoutdb.server.node.shard.ObserverTable;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.StateMachine;
+import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WriteIntake;
 import dev.payoutdb.server.protocol.Messenger;

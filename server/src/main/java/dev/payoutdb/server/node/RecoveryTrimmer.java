@@ -10,7 +10,7 @@ import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
 import dev.payoutdb.server.node.replication.FollowerTracker;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;

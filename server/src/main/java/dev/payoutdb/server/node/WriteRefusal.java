@@ -2,7 +2,7 @@ package dev.payoutdb.server.node;
 
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Severity;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.util.Locale;
 
 /** Why a primary takes no writes. Routers give the cause to the clients whose writes fail, and to operators. */

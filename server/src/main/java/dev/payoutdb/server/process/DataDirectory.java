@@ -40,8 +40,8 @@ final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String IDENTITY_FILE_NAME = "identity.properties";
     private static final String VERSION_FIELD = "format_version";
-    private static final String FORMAT_VERSION = "4";
-    private static final Set<String> EARLIER_FORMAT_VERSIONS = Set.of("1", "2", "3");
+    private static final String FORMAT_VERSION = "5";
+    private static final Set<String> EARLIER_FORMAT_VERSIONS = Set.of("1", "2", "3", "4");
 
     private static final Set<String> IGNORED_NAMES = Set.of("LOCK", "lost+found");
 

@@ -11,7 +11,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Counter;

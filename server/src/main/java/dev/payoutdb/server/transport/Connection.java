@@ -275,7 +275,7 @@ final class Connection {
             Preamble preamble = Preamble.parse(input.readString(Math.max(length, 0), StandardCharsets.US_ASCII))
                     .orElseThrow(
                             () -> new CorruptedFrameException(
-                                    "The first line is not a PAYOUTDB/4 preamble. A peer of an earlier release sends a lower version, and must be upgraded."));
+                                    "The first line is not a PAYOUTDB/5 preamble. A peer of an earlier release sends a lower version, and must be upgraded."));
             input.skipBytes(1);
             if (!network.isExpected(preamble)) {
                 throw new CorruptedFrameException("The topology does not allow " + preamble);

@@ -15,7 +15,7 @@ record Preamble(String sourcePeer, String destination, Lane lane) {
 
     /** A loop index has at most two digits, which bounds the connections of one certificate. */
     private static final Pattern FORMAT =
-            Pattern.compile("PAYOUTDB/4 ([\\w.-]+(?:#\\d{1,2})?) ([\\w.-]+) (control|replication|bulk)");
+            Pattern.compile("PAYOUTDB/5 ([\\w.-]+(?:#\\d{1,2})?) ([\\w.-]+) (control|replication|bulk)");
 
     /** Parses {@code line}, which excludes the line feed. */
     static Optional<Preamble> parse(String line) {
@@ -29,7 +29,7 @@ record Preamble(String sourcePeer, String destination, Lane lane) {
     }
 
     byte[] encode() {
-        return ("PAYOUTDB/4 " + sourcePeer + " " + destination + " " + lane.getWireName() + "\n")
+        return ("PAYOUTDB/5 " + sourcePeer + " " + destination + " " + lane.getWireName() + "\n")
                 .getBytes(StandardCharsets.US_ASCII);
     }
 }

@@ -123,13 +123,13 @@ class DataDirectoryTest {
         Path identityFile = path.resolve("identity.properties");
         String identity = Files.readString(identityFile);
 
-        for (int version = 1; version <= 3; version++) {
-            Files.writeString(identityFile, identity.replace("format_version=4", "format_version=" + version));
+        for (int version = 1; version <= 4; version++) {
+            Files.writeString(identityFile, identity.replace("format_version=5", "format_version=" + version));
             openDirectory(topology, "node-0-0").close();
-            assertThat(identityFile).content().contains("format_version=4");
+            assertThat(identityFile).content().contains("format_version=5");
         }
 
-        Files.writeString(identityFile, identity.replace("format_version=4", "format_version=5"));
-        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("has format_version=5");
+        Files.writeString(identityFile, identity.replace("format_version=5", "format_version=6"));
+        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("has format_version=6");
     }
 }

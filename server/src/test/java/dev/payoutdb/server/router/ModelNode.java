@@ -21,7 +21,7 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
 import dev.payoutdb.server.node.state.StateView;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -10,7 +10,7 @@ import dev.payoutdb.core.proto.PayoutWrite;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WriteResult;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -319,10 +319,11 @@ class NettyNetworkTest {
                 "PAYOUTDB/1 node-0-0 node-0-1 control\n",
                 "PAYOUTDB/2 node-0-0 node-0-1 control\n",
                 "PAYOUTDB/3 node-0-0 node-0-1 control\n",
-                "PAYOUTDB/4 unknown node-0-1 control\n",
-                "PAYOUTDB/4 node-0-0 node-1-1 control\n",
-                "PAYOUTDB/4 node-0-0#1 node-0-1 control\n",
-                "PAYOUTDB/4 node-0-0 node-0-1 control\nplaintext instead of TLS"
+                "PAYOUTDB/4 node-0-0 node-0-1 control\n",
+                "PAYOUTDB/5 unknown node-0-1 control\n",
+                "PAYOUTDB/5 node-0-0 node-1-1 control\n",
+                "PAYOUTDB/5 node-0-0#1 node-0-1 control\n",
+                "PAYOUTDB/5 node-0-0 node-0-1 control\nplaintext instead of TLS"
             })
     void rejectsAnInvalidPreamble(String text) throws IOException {
         TestPeer west = startPeer(WEST);

@@ -199,7 +199,7 @@ class FaultProxyTest {
     @Test
     void closesConnectionWithUnknownDestination() throws IOException {
         Socket client = connectToPort(config.port());
-        client.getOutputStream().write("PAYOUTDB/4 client unknown control\n".getBytes(US_ASCII));
+        client.getOutputStream().write("PAYOUTDB/5 client unknown control\n".getBytes(US_ASCII));
         assertEnded(client);
     }
 
@@ -242,7 +242,7 @@ class FaultProxyTest {
     }
 
     private static byte[] createPreamble(String lane) {
-        return "PAYOUTDB/4 %s#1 %s %s\n".formatted(CLIENT, SERVER, lane).getBytes(US_ASCII);
+        return "PAYOUTDB/5 %s#1 %s %s\n".formatted(CLIENT, SERVER, lane).getBytes(US_ASCII);
     }
 
     private static byte[] createRandomBytes(int length) {

@@ -10,9 +10,9 @@ import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Ledger;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.Optional;
 
 /** Builds the answers to operators' requests. */

@@ -11,7 +11,7 @@ import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
 import dev.payoutdb.server.node.replication.FollowerTracker;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -8,7 +8,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.StateView;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.OptionalLong;

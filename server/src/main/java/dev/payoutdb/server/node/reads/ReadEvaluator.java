@@ -6,9 +6,9 @@ import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
-import dev.payoutdb.server.node.state.PayoutRules;
 import dev.payoutdb.server.node.state.StateView;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;

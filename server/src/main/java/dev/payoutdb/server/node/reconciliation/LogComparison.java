@@ -8,9 +8,9 @@ import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Ledger;
-import dev.payoutdb.server.node.state.LedgerBook;
-import dev.payoutdb.server.node.state.PayoutReturns;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,8 +49,7 @@ final class LogComparison {
     private void compareIfNeeded() {
         LedgerBook book = context.getState().getLedgers();
         List<Ledger> ledgers = book.getAll().stream()
-                .filter(ledger -> needsComparison(ledger)
-                        || (!ledger.isCompared() && PayoutReturns.followsEarlierRules(book, ledger)))
+                .filter(ledger -> needsComparison(ledger) || (!ledger.isCompared() && book.followsEarlierRules(ledger)))
                 .toList();
         boolean concernsLedger = ledgers.stream().anyMatch(LogComparison::needsComparison);
         if (ledgers.isEmpty()) {

@@ -8,7 +8,7 @@ import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.reconciliation.SettledBatches.SettledBatch;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.Ledger;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -10,7 +10,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
-import dev.payoutdb.server.node.state.StateMachine;
+import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.LogStore;

@@ -41,7 +41,7 @@ public final class Configuration {
     }
 
     /** Returns the row after {@code next} at {@code position}. Confirmations that preceded it in the log stay in effect. */
-    StoredConfiguration applyChange(ShardConfiguration next, long position) {
+    public StoredConfiguration applyChange(ShardConfiguration next, long position) {
         StoredConfiguration.Builder row = stored.toBuilder().setCurrent(next);
         if (next.getForcedEpoch() == getRecord().getForcedEpoch()) {
             row.setCurrent(retainFrozenFields(next, getRecord().getFrozenFieldsList()::contains));
@@ -55,7 +55,7 @@ public final class Configuration {
         return row.build();
     }
 
-    StoredConfiguration applyConfirmation(ConfigurationConfirmation confirmation) {
+    public StoredConfiguration applyConfirmation(ConfigurationConfirmation confirmation) {
         return awaitsConfirmation(confirmation)
                 ? stored.toBuilder()
                         .setCurrent(retainFrozenFields(getRecord(), field -> !field.equals(confirmation.getField())))

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class DetachedReplacements {
     private DetachedReplacements() {}
 
     /** Returns the key of the rebuilt replacement of {@code payout}, which is about to be inserted. */
-    static Optional<String> findReplacementKey(ShardState state, PayoutEvidence payout) {
+    public static Optional<String> findReplacementKey(ShardState state, PayoutEvidence payout) {
         return listForAccount(state, payout.getAccountId()).stream()
                 .map(StoredPayout::getEvidence)
                 .filter(replacement -> replacement.getReplaces().equals(payout.getIdempotencyKey()))

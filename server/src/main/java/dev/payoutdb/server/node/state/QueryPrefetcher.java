@@ -4,6 +4,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.store.Account;
+import dev.payoutdb.server.node.state.store.RowTable;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +37,9 @@ public final class QueryPrefetcher {
     public void prefetchRows(ReadQuery query, int maxPageSize) {
         try {
             switch (query.getKind()) {
-                case CLAIM -> readRow(StateTables.CLAIM_PREFIX, query.getIdempotencyKey());
-                case PAYOUT -> readRow(StateTables.PAYOUT_PREFIX, query.getIdempotencyKey());
-                case ACCOUNT -> readRow(StateTables.ACCOUNT_PREFIX, query.getAccountId());
+                case CLAIM -> readRow(StateLayout.CLAIM_PREFIX, query.getIdempotencyKey());
+                case PAYOUT -> readRow(StateLayout.PAYOUT_PREFIX, query.getIdempotencyKey());
+                case ACCOUNT -> readRow(StateLayout.ACCOUNT_PREFIX, query.getAccountId());
                 case ACCOUNT_PAYOUTS -> readChain(query, Math.clamp(query.getLimit(), 1, maxPageSize));
                 case TOKEN_ONLY, UNRECOGNIZED -> {}
             }
@@ -48,11 +51,11 @@ public final class QueryPrefetcher {
     private void readChain(ReadQuery query, int payoutCount) {
         String key = query.getIdempotencyKey();
         if (key.isEmpty()) {
-            byte[] account = readRow(StateTables.ACCOUNT_PREFIX, query.getAccountId());
+            byte[] account = readRow(StateLayout.ACCOUNT_PREFIX, query.getAccountId());
             key = account == null ? "" : Account.decodeRow(account).getNewestKey();
         }
         for (int index = 0; index < payoutCount && !key.isEmpty(); index++) {
-            byte[] payout = readRow(StateTables.PAYOUT_PREFIX, key);
+            byte[] payout = readRow(StateLayout.PAYOUT_PREFIX, key);
             key = payout == null
                     ? ""
                     : Protos.parse(StoredPayout.parser(), payout).getPreviousKey();

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.node.state.store.RowTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +42,7 @@ public final class ReadAhead {
     }
 
     /** Reads the payouts of {@code payoutKeys}, their accounts and those of {@code accountIds}. */
-    void readForUpdate(
+    public void readForUpdate(
             EventLoop loop, StateTables tables, List<String> payoutKeys, List<String> accountIds, Runnable onLoaded) {
         start(loop, tables.payouts, payoutKeys, payouts -> {
             if (released) {
@@ -65,7 +66,7 @@ public final class ReadAhead {
         load.start(loop, onLoaded);
     }
 
-    void release() {
+    public void release() {
         released = true;
         loads.forEach(RowTable.Load::release);
     }

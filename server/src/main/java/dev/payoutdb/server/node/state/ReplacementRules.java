@@ -8,6 +8,9 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -149,7 +152,7 @@ public final class ReplacementRules {
      * Returns why the payout {@code replacementKey} must not pay for {@code originalKey}: a payout of the chain is written
      * off, or it repeats a request of a cancelled pay run, or one that release 0.3.0 may have repaid. In each case the worker may have been paid in another way.
      */
-    static Optional<String> findCountermand(ShardState state, String replacementKey, String originalKey) {
+    public static Optional<String> findCountermand(ShardState state, String replacementKey, String originalKey) {
         boolean repeatsRequest = true;
         String successorKey = replacementKey;
         StoredPayoutOrBuilder member = originalKey.isEmpty() ? null : state.findPayoutView(originalKey);
@@ -204,10 +207,10 @@ public final class ReplacementRules {
     }
 
     /** Includes a payout that the restore of an earlier release's backup has rebuilt. */
-    static boolean isOfEarlierRules(ShardState state, StoredPayoutOrBuilder payout) {
+    public static boolean isOfEarlierRules(ShardState state, StoredPayoutOrBuilder payout) {
         long forcedEpoch = payout.getEvidence().getForcedLedgerEpoch();
         Ledger forced = forcedEpoch == 0 ? null : state.ledgers.find(forcedEpoch);
-        return PayoutReturns.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
+        return Ledger.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
                 || (forced != null && mayRebuildEarlierRules(state.ledgers, forced));
     }
 
@@ -215,12 +218,12 @@ public final class ReplacementRules {
     private static boolean mayRebuildEarlierRules(LedgerBook book, Ledger forced) {
         return book.getAll().stream()
                 .filter(other -> other.getEpoch() < forced.getEpoch())
-                .filter(other -> PayoutReturns.isOfEarlierRules(other)
+                .filter(other -> Ledger.isOfEarlierRules(other)
                         || (other.getSupersedingEpoch() == 0
                                 && other.isSignedOff()
                                 && other.row.getSignedOffAtMs() < forced.row.getPromotedAtMs()))
                 .max(Comparator.comparingLong(Ledger::getEpoch))
-                .filter(PayoutReturns::isOfEarlierRules)
+                .filter(Ledger::isOfEarlierRules)
                 .isPresent();
     }
 }

@@ -21,6 +21,18 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
+import dev.payoutdb.server.node.state.migration.StateMigration;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
+import dev.payoutdb.server.node.state.payout.PayoutSummary;
+import dev.payoutdb.server.node.state.payrun.ManifestTable;
+import dev.payoutdb.server.node.state.payrun.PayRunTable;
+import dev.payoutdb.server.node.state.store.ChangeIndex;
+import dev.payoutdb.server.node.state.store.HistoryIndexes;
+import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -34,10 +46,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The applied state of one shard. Everything outside this package only reads it. */
+/** The applied state of one shard. Code outside this package and its subpackages only reads it. */
 public final class ShardState implements StateView {
     /** The {@code rules_version} of the epochs that this release starts. */
-    public static final int RULES_VERSION = 5;
+    public static final int RULES_VERSION = 6;
 
     private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
     private static final int REPORTED_CONFLICT_COUNT = 5;
@@ -50,11 +62,11 @@ public final class ShardState implements StateView {
     private Configuration configuration = new Configuration(StoredConfiguration.getDefaultInstance());
 
     /** Whether the store is damaged, so that a read could fail. */
-    boolean repairing;
+    public boolean repairing;
 
-    StateTables tables;
-    LedgerBook ledgers;
-    NavigableMap<Long, StoredBatch> openBatches;
+    public StateTables tables;
+    public LedgerBook ledgers;
+    public NavigableMap<Long, StoredBatch> openBatches;
 
     public ShardState(KeyValueStore store, String clusterId, int shard) {
         this.store = store;
@@ -65,23 +77,23 @@ public final class ShardState implements StateView {
     }
 
     public static byte[] getHeaderKey() {
-        return StateTables.HEADER_KEY.clone();
+        return StateLayout.HEADER_KEY.clone();
     }
 
     /** Returns whether {@code key} is that of the header, which sorts after every other row of the store. */
     public static boolean isHeaderKey(byte[] key) {
-        return Arrays.equals(key, StateTables.HEADER_KEY);
+        return Arrays.equals(key, StateLayout.HEADER_KEY);
     }
 
     /** Returns whether no row of the store can have {@code key} or a later one. */
     public static boolean isAfterHeaderKey(ByteString key) {
-        return Arrays.compareUnsigned(key.toByteArray(), StateTables.HEADER_KEY) > 0;
+        return Arrays.compareUnsigned(key.toByteArray(), StateLayout.HEADER_KEY) > 0;
     }
 
     /** Returns the serialized header of {@code snapshot}, unless it is empty or its header is unreadable. */
     public static Optional<ByteString> findHeader(KeyValueStore.Snapshot snapshot) {
         try {
-            return snapshot.scan(StateTables.HEADER_KEY, 1).stream()
+            return snapshot.scan(StateLayout.HEADER_KEY, 1).stream()
                     .findFirst()
                     .map(row -> ByteString.copyFrom(row.value()));
         } catch (DamagedStoreException _) {
@@ -95,8 +107,8 @@ public final class ShardState implements StateView {
      */
     public static ByteString alignSpliceKey(ByteString key) {
         return !key.isEmpty()
-                        && (key.byteAt(0) == StateTables.POSITION_INDEX_PREFIX
-                                || key.byteAt(0) == StateTables.CHANGE_INDEX_PREFIX)
+                        && (key.byteAt(0) == StateLayout.POSITION_INDEX_PREFIX
+                                || key.byteAt(0) == StateLayout.CHANGE_INDEX_PREFIX)
                 ? key.substring(0, 1)
                 : key;
     }
@@ -120,18 +132,18 @@ public final class ShardState implements StateView {
         listeners.remove(listener);
     }
 
-    List<StateListener> getListeners() {
+    public List<StateListener> getListeners() {
         return listeners;
     }
 
     /** Stops all use of the store, whose rows a snapshot is about to replace. */
-    void beginReload() {
+    public void beginReload() {
         reloading = true;
         tables.header.clear();
         List.copyOf(listeners).forEach(StateListener::onReload);
     }
 
-    void finishReload() {
+    public void finishReload() {
         load();
         reloading = false;
     }
@@ -140,7 +152,7 @@ public final class ShardState implements StateView {
         return reloading;
     }
 
-    Iterable<Mutation> freezeGeneration() {
+    public Iterable<Mutation> freezeGeneration() {
         ledgers.writeChanges();
         return tables.freezeGeneration();
     }
@@ -202,7 +214,7 @@ public final class ShardState implements StateView {
     }
 
     /** Returns the version that clients see of the payout of {@code row}. */
-    long getVersion(StoredPayoutOrBuilder row) {
+    public long getVersion(StoredPayoutOrBuilder row) {
         return getPayout(row.getEvidence().getIdempotencyKey()).getVersion();
     }
 
@@ -259,12 +271,12 @@ public final class ShardState implements StateView {
      * Returns false while the records of an earlier release are applied. Other nodes may have applied those with that
      * release, so a transition that has changed since must keep its old result for them.
      */
-    boolean usesRulesOfVersion4() {
+    public boolean usesRulesOfVersion4() {
         return tables.header.getRulesVersion() >= 4;
     }
 
     /** As {@link #usesRulesOfVersion4}, for the transitions that have changed since release 0.5.0. */
-    boolean usesRulesOfVersion5() {
+    public boolean usesRulesOfVersion5() {
         return tables.header.getRulesVersion() >= 5;
     }
 
@@ -481,10 +493,10 @@ public final class ShardState implements StateView {
 
     /** Returns whether the staged snapshot has a ledger entry without its body, also a closed one, which a reissue would need. */
     public static boolean lacksStagedBodies(KeyValueStore store) {
-        byte[] startKey = {StateTables.LEDGER_PREFIX};
+        byte[] startKey = {StateLayout.LEDGER_PREFIX};
         while (true) {
             List<KeyValueStore.Row> rows = store.scanStaged(startKey, 1);
-            if (rows.isEmpty() || rows.getFirst().key()[0] != StateTables.LEDGER_PREFIX) {
+            if (rows.isEmpty() || rows.getFirst().key()[0] != StateLayout.LEDGER_PREFIX) {
                 return false;
             }
             KeyValueStore.Row row = rows.getFirst();

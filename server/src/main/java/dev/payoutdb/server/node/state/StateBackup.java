@@ -5,6 +5,7 @@ import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.proto.BackupId;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class StateBackup {
                 .setRestoredFrom(backup)
                 .setHistory(Histories.createChild(header.getHistory()))
                 .build();
-        store.writeStaged(List.of(new Mutation(StateTables.HEADER_KEY, restored.toByteArray())));
+        store.writeStaged(List.of(new Mutation(StateLayout.HEADER_KEY, restored.toByteArray())));
         store.installStaged(false);
     }
 
@@ -56,7 +57,7 @@ public final class StateBackup {
                 }
                 lastKey = page.getKeys(index);
                 lastValue = page.getValues(index);
-                payoutCount += lastKey.byteAt(0) == StateTables.PAYOUT_PREFIX ? 1 : 0;
+                payoutCount += lastKey.byteAt(0) == StateLayout.PAYOUT_PREFIX ? 1 : 0;
             }
             onPage.accept(page);
         }

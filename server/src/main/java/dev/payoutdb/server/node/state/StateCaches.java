@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.CachingKeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RowCache;
@@ -24,12 +25,12 @@ public final class StateCaches {
         return new CachingKeyValueStore(
                 store,
                 Map.of(
-                        (byte) StateTables.ACCOUNT_PREFIX,
+                        (byte) StateLayout.ACCOUNT_PREFIX,
                         accounts,
-                        (byte) StateTables.CLAIM_PREFIX,
+                        (byte) StateLayout.CLAIM_PREFIX,
                         keys,
-                        (byte) StateTables.PAYOUT_PREFIX,
+                        (byte) StateLayout.PAYOUT_PREFIX,
                         keys),
-                (byte) StateTables.ACCOUNT_PREFIX);
+                (byte) StateLayout.ACCOUNT_PREFIX);
     }
 }

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -11,6 +11,9 @@ import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredUnexplainedReceipt;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.core.proto.UnexplainedReceiptRow;
+import dev.payoutdb.server.node.state.store.PositionTable;
+import dev.payoutdb.server.node.state.store.RowTable;
+import dev.payoutdb.server.node.state.store.WriteBackTable;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -151,7 +154,7 @@ public final class UnexplainedReceipts {
     }
 
     /** Stores {@code finding}, and returns whether it is new. */
-    boolean addFinding(UnexplainedReceipt finding, long timestampMs) {
+    public boolean addFinding(UnexplainedReceipt finding, long timestampMs) {
         if (contains(finding)) {
             return false;
         }
@@ -195,7 +198,7 @@ public final class UnexplainedReceipts {
                 && !belongsToOtherSystem(finding.getIdempotencyKey());
     }
 
-    void acceptThrough(long sequence) {
+    public void acceptThrough(long sequence) {
         ReceiptLogState.Builder state = header.getReceiptLogBuilder();
         long endSequence = Math.clamp(sequence, state.getAcceptedSequence(), state.getLastSequence());
         while (state.getMatchedReturnCount() > 0 && state.getAcceptedSequence() < endSequence) {
@@ -208,11 +211,11 @@ public final class UnexplainedReceipts {
         state.setAcceptedSequence(endSequence);
     }
 
-    void setOtherSystems(OtherSystems otherSystems) {
+    public void setOtherSystems(OtherSystems otherSystems) {
         header.getReceiptLogBuilder().setOtherSystems(otherSystems);
     }
 
-    void setProgress(ReceiptLogProgress progress) {
+    public void setProgress(ReceiptLogProgress progress) {
         ReceiptLogState.Builder state = header.getReceiptLogBuilder();
         int index = state.getProgressList().indexOf(getProgress(progress.getProvider()));
         if (index < 0) {

@@ -29,7 +29,7 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

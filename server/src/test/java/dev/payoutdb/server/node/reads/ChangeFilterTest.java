@@ -9,7 +9,7 @@ import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.state.StateView;
-import dev.payoutdb.server.node.state.TokenCheck;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

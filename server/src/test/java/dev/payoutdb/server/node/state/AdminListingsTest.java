@@ -27,6 +27,7 @@ import dev.payoutdb.core.proto.RecoveredBody;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.admin.AdminListings;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.file.Path;

@@ -7,6 +7,8 @@ import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.file.Path;

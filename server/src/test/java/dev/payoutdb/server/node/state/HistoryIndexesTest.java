@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.admin.AdminListings;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -88,11 +89,11 @@ class HistoryIndexesTest {
     private void downgradeToVersion2(KeyValueStore store) {
         store.write(state.freezeGeneration());
         for (char prefix :
-                List.of(StateTables.CANCELLED_PREFIX, StateTables.DECLINED_PREFIX, StateTables.CREATION_TIME_PREFIX)) {
-            StateMigration.convertRows(store, prefix, row -> List.of(new Mutation(row.key(), null)));
+                List.of(StateLayout.CANCELLED_PREFIX, StateLayout.DECLINED_PREFIX, StateLayout.CREATION_TIME_PREFIX)) {
+            StateLayout.convertRows(store, prefix, row -> List.of(new Mutation(row.key(), null)));
         }
         store.write(List.of(new Mutation(
-                StateTables.HEADER_KEY,
+                StateLayout.HEADER_KEY,
                 state.tables.header.setFormatVersion(2).build().toByteArray())));
     }
 

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -68,22 +69,22 @@ class PayoutResultMigrationTest {
                     .setFormatVersion(1)
                     .clearConflictCount()
                     .build();
-            store.write(List.of(new Mutation(StateTables.HEADER_KEY, header.toByteArray())));
+            store.write(List.of(new Mutation(StateLayout.HEADER_KEY, header.toByteArray())));
             assertThat(describeState(new ShardState(store, "cluster", 0))).isEqualTo(expected);
         }
     }
 
     private void convertRowsToVersion1(List<Total> accountTotals) {
-        for (char prefix : List.of(StateTables.FAILED_PREFIX, StateTables.CONFLICT_PREFIX)) {
-            StateMigration.convertRows(store, prefix, row -> List.of(new Mutation(row.key(), null)));
+        for (char prefix : List.of(StateLayout.FAILED_PREFIX, StateLayout.CONFLICT_PREFIX)) {
+            StateLayout.convertRows(store, prefix, row -> List.of(new Mutation(row.key(), null)));
         }
         StoredAccount account = requireNonNull(state.findAccount("account")).toBuilder()
                 .clearTotals()
                 .addAllTotals(accountTotals)
                 .build();
-        StateMigration.convertRows(
-                store, StateTables.ACCOUNT_PREFIX, row -> List.of(new Mutation(row.key(), account.toByteArray())));
-        StateMigration.convertRows(store, StateTables.PAYOUT_PREFIX, row -> {
+        StateLayout.convertRows(
+                store, StateLayout.ACCOUNT_PREFIX, row -> List.of(new Mutation(row.key(), account.toByteArray())));
+        StateLayout.convertRows(store, StateLayout.PAYOUT_PREFIX, row -> {
             StoredPayout.Builder payout = Protos.parse(StoredPayout.parser(), row.value()).toBuilder();
             if (payout.getResolvedState() == PayoutState.DECLINED) {
                 payout.setState(PayoutState.DECLINED);

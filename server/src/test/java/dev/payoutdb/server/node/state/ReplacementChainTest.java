@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.file.Path;

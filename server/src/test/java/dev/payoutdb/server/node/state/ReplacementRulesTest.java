@@ -31,6 +31,10 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.migration.PayoutResultMigration;
+import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -591,16 +595,16 @@ class ReplacementRulesTest {
 
     private void convertFromVersion3() {
         store.write(state.freezeGeneration());
-        StateMigration.convertRows(store, StateTables.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
-        StateMigration.convertRows(
+        StateLayout.convertRows(store, StateLayout.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
+        StateLayout.convertRows(
                 store,
-                StateTables.PAYOUT_PREFIX,
+                StateLayout.PAYOUT_PREFIX,
                 row -> List.of(PayoutResultMigration.createMutation(
                         Protos.parse(StoredPayout.parser(), row.value()).toBuilder()
                                 .clearReplacesDisputedPayout()
                                 .build())));
         byte[] header = state.tables.header.clone().setFormatVersion(3).build().toByteArray();
-        store.write(List.of(new Mutation(StateTables.HEADER_KEY, header)));
+        store.write(List.of(new Mutation(StateLayout.HEADER_KEY, header)));
         state = new ShardState(store, "cluster", 0);
     }
 

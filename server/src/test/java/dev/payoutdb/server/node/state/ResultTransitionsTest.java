@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.file.Path;

@@ -23,6 +23,8 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.node.state.payout.PayoutReturns;
+import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.file.Path;
@@ -216,7 +218,7 @@ class ReturnTransitionsTest {
 
         assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.DECLINED);
         assertThat(state.getLedgers().getAll())
-                .map(ledger -> PayoutReturns.followsEarlierRules(state.getLedgers(), ledger))
+                .map(ledger -> state.getLedgers().followsEarlierRules(ledger))
                 .containsExactly(false, true, false);
     }
 

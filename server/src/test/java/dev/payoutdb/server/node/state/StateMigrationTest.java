@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.server.node.state.migration.StateMigration;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -22,7 +24,7 @@ class StateMigrationTest {
 
     @Test
     void repeatsAnInterruptedMigrationAndRunsACompletedOneOnlyOnce() {
-        StateMigration.Step countRows = (store, header) -> StateMigration.convertRows(store, 'A', row -> {
+        StateMigration.Step countRows = (store, header) -> StateLayout.convertRows(store, 'A', row -> {
             header.setPayoutCount(header.getPayoutCount() + 1);
             return List.of(new Mutation(row.key(), new byte[1_001]));
         });
@@ -67,7 +69,7 @@ class StateMigrationTest {
                 .setFormatVersion(formatVersion)
                 .setClusterId("cluster")
                 .build();
-        store.write(List.of(new Mutation(StateTables.HEADER_KEY, header.toByteArray())));
+        store.write(List.of(new Mutation(StateLayout.HEADER_KEY, header.toByteArray())));
         return store;
     }
 }

@@ -11,6 +11,8 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.server.node.state.transitions.ParsedChunk;
+import dev.payoutdb.server.node.state.transitions.RecordApplier;
 import java.util.List;
 
 final class TestRecords {

@@ -30,6 +30,9 @@ import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
+import dev.payoutdb.server.node.state.payout.PayoutReturns;
+import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -164,9 +167,9 @@ class WagePropertyTest {
     /** Reopens the state as that of an earlier release's backup, which lacks the derived values. */
     private void restoreFromVersion3() {
         store.write(state.freezeGeneration());
-        StateMigration.convertRows(
+        StateLayout.convertRows(
                 store,
-                StateTables.PAY_RUN_PREFIX,
+                StateLayout.PAY_RUN_PREFIX,
                 row -> List.of(new Mutation(
                         row.key(),
                         Protos.parse(StoredPayRun.parser(), row.value()).toBuilder()
@@ -176,10 +179,10 @@ class WagePropertyTest {
                                 .clearReplacementKeyHashSum()
                                 .build()
                                 .toByteArray())));
-        StateMigration.convertRows(store, StateTables.MANIFEST_PREFIX, row -> List.of(new Mutation(row.key(), null)));
-        StateMigration.convertRows(store, StateTables.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
+        StateLayout.convertRows(store, StateLayout.MANIFEST_PREFIX, row -> List.of(new Mutation(row.key(), null)));
+        StateLayout.convertRows(store, StateLayout.FAILED_PREFIX, row -> List.of(new Mutation(row.key(), null)));
         byte[] header = state.tables.header.clone().setFormatVersion(3).build().toByteArray();
-        store.write(List.of(new Mutation(StateTables.HEADER_KEY, header)));
+        store.write(List.of(new Mutation(StateLayout.HEADER_KEY, header)));
         state = new ShardState(store, "cluster", 0);
     }
 

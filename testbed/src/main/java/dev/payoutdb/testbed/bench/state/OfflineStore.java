@@ -13,7 +13,7 @@ import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateCaches;
 import dev.payoutdb.server.node.state.StateListener;
-import dev.payoutdb.server.node.state.StateMachine;
+import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.transport.NettyEventLoop;
 import dev.payoutdb.storage.disk.FileDisk;
 import dev.payoutdb.storage.kv.KeyValueStore;

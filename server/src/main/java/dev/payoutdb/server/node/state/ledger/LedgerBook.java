@@ -1,0 +1,436 @@
+package dev.payoutdb.server.node.state.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import dev.payoutdb.core.payout.EpochStarts;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.EpochHistory;
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.payout.PayoutSummary;
+import dev.payoutdb.server.node.state.store.PositionTable;
+import dev.payoutdb.server.node.state.store.TotalSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's ledgers. As each epoch has one, they are also its epoch history. */
+public final class LedgerBook {
+    private final PositionTable<StoredLedger> table;
+    private final NavigableMap<Long, Ledger> ledgers = new TreeMap<>();
+    private final Set<Long> changedEpochs = new TreeSet<>();
+    public final LedgerRanges ranges = new LedgerRanges();
+    public final RecentTotals recentTotals;
+    private final EpochHashes epochHashes = new EpochHashes();
+
+    /** The ledgers that are not signed off. Hot paths look at these alone. */
+    private final List<Ledger> openLedgers = new ArrayList<>();
+
+    /** The union of all ledgers' {@code withheld_keys}. */
+    private final Set<String> withheldKeys = new HashSet<>();
+
+    /** The union of all ledgers' {@code withheld_account_ids}. */
+    private final Set<String> withheldAccountIds = new HashSet<>();
+
+    /** The epochs from a superseded assumption up to its forced ledger. A lost history may have used them too. */
+    private final RangeMap<Long, Ledger> supersedingLedgerByEpoch = TreeRangeMap.create();
+
+    /** Spares the later epochs a search. */
+    private long lastSupersedingEpoch;
+
+    /** A changed ledger. A reconciliation updates the same one for every entry. */
+    private @Nullable Ledger lastUpdated;
+
+    public LedgerBook(PositionTable<StoredLedger> table, long appliedPosition) {
+        this.table = table;
+        recentTotals = new RecentTotals(appliedPosition);
+        table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
+        ledgers.values().forEach(ranges::addLedger);
+        ledgers.values().forEach(epochHashes::addLedger);
+        ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
+        ledgers.values().forEach(ledger -> withheldKeys.addAll(ledger.row.getWithheldKeysList()));
+        indexWithheldAccounts();
+        indexReusedEpochs();
+    }
+
+    /** Returns all ledgers, oldest first. */
+    public Collection<Ledger> getAll() {
+        return Collections.unmodifiableCollection(ledgers.values());
+    }
+
+    /** Returns the ledgers that are not signed off, oldest first. */
+    public List<Ledger> getOpen() {
+        return List.copyOf(openLedgers);
+    }
+
+    public @Nullable Ledger find(long epoch) {
+        return ledgers.get(epoch);
+    }
+
+    /** Returns whether release 0.3.0 or an earlier one committed {@code payout}. */
+    public boolean isOfFormatVersion1(StoredPayoutOrBuilder payout) {
+        Ledger ledger = ledgers.get(payout.getCommitEpoch());
+        return ledger != null && !ledger.getStart().hasHistory();
+    }
+
+    /** Returns whether release 0.3.0 or an earlier one committed the record at {@code position}. */
+    public boolean isOfFormatVersion1(long position) {
+        return ledgers.values().stream()
+                .noneMatch(ledger -> ledger.getStart().hasHistory() && ledger.getEndPosition() < position);
+    }
+
+    public boolean areAllSignedOff() {
+        return openLedgers.isEmpty();
+    }
+
+    public boolean areAllReconciled() {
+        for (Ledger ledger : openLedgers) {
+            if (!ledger.isReconciled()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public boolean areAllClaimsRebuilt() {
+        for (Ledger ledger : openLedgers) {
+            if (ledger.isForced()
+                    ? !ledger.areClaimsRebuilt()
+                    : ledger.hasOpenAssumption() && ledger.isAssumptionDisproved()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the state has every payout and send, so that one that looks absent or unsent really is. */
+    public boolean isHistoryComplete() {
+        return openLedgers.isEmpty()
+                || (areAllClaimsRebuilt() && findPossibleRestore().isEmpty());
+    }
+
+    /** Returns whether every open ledger is that of a new shard that has yet to read the provider's log. */
+    public boolean awaitsFirstRead() {
+        return !openLedgers.isEmpty()
+                && openLedgers.stream()
+                        .allMatch(ledger -> ledger.hasOpenAssumption()
+                                && ledger.getStart().getAssumption() == SealAssumption.NEW_HISTORY);
+    }
+
+    /** Returns the oldest ledger whose seal may have had witnesses with old disks, until the receipt log has agreed. */
+    public Optional<Ledger> findPossibleRestore() {
+        return openLedgers.stream()
+                .filter(ledger -> ledger.hasOpenAssumption() && EpochStarts.assumesCurrentWitnesses(ledger.getStart()))
+                .findFirst();
+    }
+
+    /**
+     * Returns whether a key without a claim may have been paid after old disks were copied, so that no write may use it yet.
+     * An upgrade from format version 1 is exempt: it reads the bank's whole log, and takes no unknown key for a restore.
+     */
+    public boolean awaitsRestoreCheck() {
+        return !openLedgers.isEmpty()
+                && findPossibleRestore()
+                        .filter(ledger -> !isOfFormatVersion1(ledger.getEndPosition()))
+                        .isPresent();
+    }
+
+    /** Returns the ledger whose assumption is disproved, until a restore epoch follows it. */
+    public Optional<Ledger> findDisproved() {
+        return openLedgers.stream()
+                .filter(ledger -> ledger.hasOpenAssumption() && ledger.isAssumptionDisproved())
+                .findFirst();
+    }
+
+    /** Hands the open assumptions to the forced ledger of {@code forcedEpoch}, which assumes nothing. */
+    public void supersedeAssumptions(long forcedEpoch) {
+        openLedgers.stream()
+                .filter(Ledger::hasOpenAssumption)
+                .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.setSupersedingEpoch(forcedEpoch));
+        indexReusedEpochs();
+    }
+
+    private void indexReusedEpochs() {
+        for (Ledger ledger : ledgers.values()) {
+            if (ledger.getSupersedingEpoch() != 0 && EpochStarts.assumesCurrentWitnesses(ledger.getStart())) {
+                supersedingLedgerByEpoch.put(
+                        Range.closedOpen(ledger.getEpoch(), ledger.getSupersedingEpoch()),
+                        requireNonNull(ledgers.get(ledger.getSupersedingEpoch())));
+                lastSupersedingEpoch = Math.max(lastSupersedingEpoch, ledger.getSupersedingEpoch());
+            }
+        }
+    }
+
+    /** Returns the forced ledger that followed {@code epoch}, if that epoch ran on disks that may have been old. */
+    private @Nullable Ledger findSupersedingLedger(long epoch) {
+        return epoch < lastSupersedingEpoch ? supersedingLedgerByEpoch.get(epoch) : null;
+    }
+
+    /** Returns {@code payout} with a version that a session can present. One of a superseded epoch counts as lost. */
+    public StoredPayout raiseSupersededVersion(StoredPayout payout) {
+        Ledger ledger = findSupersedingLedger(payout.getVersionEpoch());
+        return ledger == null
+                ? payout
+                : payout.toBuilder()
+                        .setVersionEpoch(ledger.getEpoch())
+                        .setVersion(ledger.getStartPosition())
+                        .build();
+    }
+
+    public StoredAccount raiseSupersededVersion(StoredAccount account) {
+        Ledger ledger = findSupersedingLedger(account.getVersionEpoch());
+        return ledger == null
+                ? account
+                : account.toBuilder()
+                        .setVersionEpoch(ledger.getEpoch())
+                        .setVersion(ledger.getStartPosition())
+                        .build();
+    }
+
+    /** Returns the newest forced ledger that is not signed off. Receipts may name payouts of its unknown range. */
+    public Optional<Ledger> findOpenForced() {
+        return openLedgers.reversed().stream().filter(Ledger::isForced).findFirst();
+    }
+
+    /** Returns whether the outbox is paused since a forced ledger's sign-off, for the repetition of lost orders. */
+    public boolean awaitsLostOrders() {
+        return ledgers.values().stream().anyMatch(ledger -> ledger.row.getAwaitsResume());
+    }
+
+    /** Returns whether {@code version} may be from the lost records whose orders are being repeated. */
+    public boolean mayBeLostVersion(long version) {
+        return ledgers.values().stream()
+                .anyMatch(ledger -> ledger.row.getAwaitsResume() && version > ledger.getEndPosition());
+    }
+
+    /** Returns whether an order may be the repetition of a lost one. Orders are accepted shortly before the sign-off too. */
+    public boolean mayRepeatLostOrders() {
+        return awaitsLostOrders() || openLedgers.stream().anyMatch(Ledger::mayHaveLostOrders);
+    }
+
+    public void clearAwaitedResumes() {
+        ledgers.values().stream()
+                .filter(ledger -> ledger.row.getAwaitsResume())
+                .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.clearAwaitsResume());
+    }
+
+    /** Returns the newest epoch that started without a seal quorum, or 0. */
+    public long getForcedEpoch() {
+        return ledgers.descendingMap().values().stream()
+                .filter(ledger -> EpochStarts.skipsSealQuorum(ledger.getStart()))
+                .mapToLong(Ledger::getEpoch)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Classifies {@code token} against the log that is applied up to {@code applied}. */
+    public TokenCheck checkToken(LogPoint token, LogPoint applied) {
+        Ledger superseding = findSupersedingLedger(token.getEpoch());
+        if (superseding != null && token.getEpoch() < applied.getEpoch()) {
+            // The lost history may have used the same epoch and position for another record.
+            return new TokenCheck.Lost(superseding.getEpoch());
+        }
+        TokenCheck check = classifyPoint(token, applied);
+        return check instanceof TokenCheck.Invalid && findPossibleRestore().isPresent()
+                ? new TokenCheck.NotReached()
+                : check;
+    }
+
+    /** Returns whether a forced ledger discarded the record at {@code point}. */
+    public boolean isDiscarded(LogPoint point, LogPoint applied) {
+        return classifyPoint(point, applied) instanceof TokenCheck.Lost;
+    }
+
+    /** Returns whether this history has no record at {@code point}, and no unknown range that could hold one. */
+    public boolean wasNeverCommitted(LogPoint point, LogPoint applied) {
+        return classifyPoint(point, applied) instanceof TokenCheck.Invalid;
+    }
+
+    public int getOriginFingerprint() {
+        return epochHashes.getOriginFingerprint();
+    }
+
+    public EpochHistory getEpochHistory() {
+        return epochHashes.getHistory();
+    }
+
+    /** Returns whether a node with {@code history} has applied another start of one of this log's epochs. */
+    public boolean conflictsWith(EpochHistory history) {
+        return epochHashes.conflictsWith(history);
+    }
+
+    /** Returns whether a ledger after {@code epoch} has an unknown range. */
+    public boolean hasForcedLedgerAfter(long epoch) {
+        return ledgers.tailMap(epoch, false).values().stream().anyMatch(Ledger::isForced);
+    }
+
+    private TokenCheck classifyPoint(LogPoint token, LogPoint applied) {
+        if (token.getPosition() == 0) {
+            return new TokenCheck.Reached();
+        }
+        if (token.getEpoch() > applied.getEpoch()) {
+            return new TokenCheck.NotReached();
+        }
+        Ledger ledger = ledgers.get(token.getEpoch());
+        if (ledger != null && token.getPosition() <= ledger.getEndPosition()) {
+            return new TokenCheck.Invalid();
+        }
+        if (token.getEpoch() == applied.getEpoch()) {
+            return token.getPosition() <= applied.getPosition()
+                    ? new TokenCheck.Reached()
+                    : new TokenCheck.NotReached();
+        }
+        Collection<Ledger> successors = ledgers.tailMap(token.getEpoch(), false).values();
+        if (ledger != null
+                && token.getPosition() <= successors.iterator().next().getEndPosition()) {
+            return new TokenCheck.Reached();
+        }
+        return successors.stream()
+                .filter(Ledger::isForced)
+                .findFirst()
+                .<TokenCheck>map(forced -> new TokenCheck.Lost(forced.getEpoch()))
+                .orElseGet(TokenCheck.Invalid::new);
+    }
+
+    /** Returns whether the bank may have paid {@code idempotencyKey} in an unknown range, without a readable receipt. */
+    public boolean isWithheld(String idempotencyKey) {
+        return withheldKeys.contains(idempotencyKey);
+    }
+
+    /** Returns whether an operator has yet to name the keys of an invalid receipt. */
+    public boolean needsKeys() {
+        return openLedgers.stream().anyMatch(ledger -> ledger.row.getNeedsKeys());
+    }
+
+    /** Returns whether {@code withheldKey} may be the key of an invalid receipt, or one that such a receipt replaces. */
+    public boolean mayHaveUnidentifiedReceipt(String withheldKey) {
+        List<Ledger> forcedLedgers =
+                ledgers.values().stream().filter(Ledger::isForced).toList();
+        return forcedLedgers.stream().anyMatch(Ledger::mayHaveUnidentifiedReceipt)
+                && (needsKeys()
+                        || forcedLedgers.stream().anyMatch(Ledger::isOfEarlierRules)
+                        || ledgers.values().stream()
+                                .anyMatch(ledger -> ledger.row
+                                        .getUnidentifiedReceiptKeysList()
+                                        .contains(withheldKey)));
+    }
+
+    public void withholdKey(Ledger forced, String idempotencyKey) {
+        if (withheldKeys.add(idempotencyKey)) {
+            getForUpdate(forced.getEpoch()).row.addWithheldKeys(idempotencyKey);
+        }
+    }
+
+    /** Returns whether the bank may have paid a replacement of any payout of {@code accountId} in an unknown range. */
+    public boolean isAccountWithheld(String accountId) {
+        return !withheldAccountIds.isEmpty() && withheldAccountIds.contains(accountId);
+    }
+
+    public void withholdAccount(Ledger forced, String accountId) {
+        // The set spares most accounts the search of the list.
+        if (withheldAccountIds.add(accountId)
+                || !forced.row.getWithheldAccountIdsList().contains(accountId)) {
+            getForUpdate(forced.getEpoch()).row.addWithheldAccountIds(accountId);
+        }
+    }
+
+    /** Removes {@code accountIds} from {@code forced}. Another ledger may still withhold them. */
+    public void releaseAccounts(Ledger forced, List<String> accountIds) {
+        List<String> remaining = new ArrayList<>(forced.row.getWithheldAccountIdsList());
+        remaining.removeAll(new HashSet<>(accountIds));
+        getForUpdate(forced.getEpoch()).row.clearWithheldAccountIds().addAllWithheldAccountIds(remaining);
+        indexWithheldAccounts();
+    }
+
+    private void indexWithheldAccounts() {
+        withheldAccountIds.clear();
+        ledgers.values().forEach(ledger -> withheldAccountIds.addAll(ledger.row.getWithheldAccountIdsList()));
+    }
+
+    public void add(StoredLedger stored) {
+        Ledger ledger = new Ledger(stored);
+        ledgers.put(ledger.getEpoch(), ledger);
+        ranges.addLedger(ledger);
+        epochHashes.addLedger(ledger);
+        openLedgers.add(ledger);
+        changedEpochs.add(ledger.getEpoch());
+    }
+
+    /** Returns the ledger of {@code epoch}, and marks it as changed. */
+    public Ledger getForUpdate(long epoch) {
+        if (lastUpdated == null || lastUpdated.getEpoch() != epoch) {
+            changedEpochs.add(epoch);
+            lastUpdated = requireNonNull(ledgers.get(epoch), "The log names a ledger that no epoch start opened");
+        }
+        return lastUpdated;
+    }
+
+    /** Moves {@code payout}, which has changed from {@code before} to {@code after}, in the totals of its ledgers. */
+    public void movePayout(StoredPayoutOrBuilder payout, PayoutSummary before, PayoutSummary after) {
+        TotalSet recent = recentTotals.findTotals(payout.getCommitPosition());
+        if (recent != null) {
+            moveEntry(recent, payout, before, after);
+        }
+        for (Ledger ledger : ranges.findLedgers(payout)) {
+            moveEntry(getForUpdate(ledger.getEpoch()).totals, payout, before, after);
+        }
+        for (int index = 0; index < after.ledgerCount(); index++) {
+            TotalSet totals = getForUpdate(payout.getLedgers(index).getLedgerEpoch()).totals;
+            moveEntry(totals, payout, index < before.ledgerCount() ? before : PayoutSummary.ABSENT, after);
+        }
+    }
+
+    private static void moveEntry(
+            TotalSet totals, StoredPayoutOrBuilder payout, PayoutSummary before, PayoutSummary after) {
+        if (before.state() != PayoutState.PAYOUT_STATE_UNSPECIFIED) {
+            totals.add(payout.getEvidence(), before.state(), LedgerRanges.getEntryStatus(before.gapStatus()), -1);
+        }
+        totals.add(payout.getEvidence(), after.state(), LedgerRanges.getEntryStatus(after.gapStatus()), 1);
+    }
+
+    /** Signs off {@code ledger} and freezes its totals, unless something blocks that. */
+    public void signOff(Ledger ledger, long timestampMs, @Nullable Attribution operator) {
+        if (ledger.isSignedOff() || !ledger.getSignOffBlockers().isEmpty()) {
+            return;
+        }
+        ledger.row.setSignedOffAtMs(timestampMs).addAllSignedOffTotals(ledger.totals.toTotals());
+        if (operator != null) {
+            ledger.row.setSignedOffBy(operator);
+        }
+        openLedgers.remove(ledger);
+    }
+
+    public void writeChanges() {
+        changedEpochs.forEach(
+                epoch -> table.put(epoch, requireNonNull(ledgers.get(epoch)).toStored()));
+        changedEpochs.clear();
+        lastUpdated = null;
+    }
+
+    /** Returns whether {@code ledger} is the first after the rules before version 4, which dropped some returns. */
+    public boolean followsEarlierRules(Ledger ledger) {
+        return !Ledger.isOfEarlierRules(ledger)
+                && getAll().stream()
+                        .filter(other -> other.getEpoch() < ledger.getEpoch())
+                        .max(Comparator.comparingLong(Ledger::getEpoch))
+                        .filter(Ledger::isOfEarlierRules)
+                        .isPresent();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.payoutdb.server.node.state.ledger;
+
+/** How a session token's entry for a shard relates to a node's applied log. */
+public sealed interface TokenCheck {
+    /** The record is applied. */
+    record Reached() implements TokenCheck {}
+
+    /** The record may still be applied. */
+    record NotReached() implements TokenCheck {}
+
+    /** The forced failover of {@code ledgerEpoch} discarded the record. */
+    record Lost(long ledgerEpoch) implements TokenCheck {}
+
+    /** No such record was ever committed. */
+    record Invalid() implements TokenCheck {}
+}

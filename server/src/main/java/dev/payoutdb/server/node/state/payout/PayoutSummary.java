@@ -1,0 +1,70 @@
+package dev.payoutdb.server.node.state.payout;
+
+import dev.payoutdb.core.payout.CancellationGroup;
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.store.TotalSet;
+import java.util.function.Predicate;
+
+/** The properties of a payout's row on which the indexes, the counters and the totals depend. */
+public record PayoutSummary(
+        PayoutState state,
+        GapStatus gapStatus,
+        int ledgerCount,
+        int bodyBytes,
+        boolean isAwaitingReceipt,
+        boolean isOpenUnresolved,
+        boolean hasLateReceipt,
+        boolean hasOpenConflict,
+        boolean isOwed,
+        boolean needsReplacement,
+        boolean isReplaced,
+        boolean isWithdrawn,
+        CancellationGroup cancellationGroup) {
+    public static final PayoutSummary ABSENT = create(StoredPayout.getDefaultInstance());
+
+    public static PayoutSummary create(StoredPayoutOrBuilder payout) {
+        return new PayoutSummary(
+                payout.getState(),
+                payout.getGapStatus(),
+                payout.getLedgersCount(),
+                payout.getBody().size(),
+                PayoutRules.isAwaitingReceipt(payout),
+                payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy() && !payout.hasCancelledBy(),
+                payout.getLateReceipt(),
+                payout.getConflictOpen(),
+                PayoutOutcomes.isOwed(payout),
+                PayoutOutcomes.needsReplacement(payout),
+                !payout.getReplacedBy().isEmpty(),
+                PayoutOutcomes.isWithdrawn(payout),
+                CancellationGroup.classify(payout));
+    }
+
+    public boolean isStopped() {
+        return cancellationGroup == CancellationGroup.STOPPED;
+    }
+
+    public boolean isCancelledEarlier() {
+        return cancellationGroup == CancellationGroup.CANCELLED_EARLIER;
+    }
+
+    /** Returns 1 if {@code condition} became true since {@code before}, -1 if it became false, and otherwise 0. */
+    public int computeChange(PayoutSummary before, Predicate<PayoutSummary> condition) {
+        return Boolean.compare(condition.test(this), condition.test(before));
+    }
+
+    /** Adds ({@code sign} 1) or removes ({@code sign} -1) the payout, if it is owed. */
+    public void addIfOwed(TotalSet owedTotals, PayoutEvidence payout, int sign) {
+        if (isOwed) {
+            owedTotals.add(
+                    payout,
+                    state,
+                    gapStatus == GapStatus.UNRESOLVED ? gapStatus : GapStatus.GAP_STATUS_UNSPECIFIED,
+                    sign);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.payoutdb.server.node.state.payout;
+
+import com.google.common.collect.Iterables;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the log's record of a receipt that its payout cannot explain. */
+public final class ReceiptConflicts {
+    /** The {@code invalid_result} of an invalid entry that says paid or declined. */
+    private static final String ARRIVAL_RESULT = "arrival";
+
+    private ReceiptConflicts() {}
+
+    private static String getInvalidResult(Receipt receipt) {
+        if (receipt.getInvalidReason().isEmpty()) {
+            return "";
+        }
+        return receipt.getMayBeReturn() ? "result=" + receipt.getUnknownResult() : ARRIVAL_RESULT;
+    }
+
+    /** Returns the index of the entry of {@code conflict} among the payout's conflicts, or -1. A bank may reuse an ID for a later result. */
+    public static int findEntryIndex(StoredPayoutOrBuilder payout, ConflictingReceipt conflict) {
+        return Iterables.indexOf(payout.getConflictingReceiptsList(), stored -> isSameEntry(stored, conflict));
+    }
+
+    private static boolean isSameEntry(ConflictingReceipt stored, ConflictingReceipt conflict) {
+        if (!stored.getReceiptId().equals(conflict.getReceiptId())) {
+            return false;
+        }
+        if (!conflict.getInvalidResult().isEmpty()) {
+            // Earlier releases stored no result.
+            return conflict.getInvalidResult().equals(ARRIVAL_RESULT)
+                    || conflict.getInvalidResult().equals(stored.getInvalidResult())
+                    || (stored.getInvalidResult().isEmpty()
+                            && stored.getExplanation().contains(" is invalid: "));
+        }
+        return stored.getDeclined() == conflict.getDeclined()
+                && (stored.getInvalidResult().isEmpty()
+                        || stored.getInvalidResult().equals(ARRIVAL_RESULT))
+                && (stored.getCurrency().isEmpty()
+                        || conflict.getCurrency().isEmpty()
+                        || stored.getAmountMinor() == conflict.getAmountMinor());
+    }
+
+    /** Returns whether {@code conflict} would add nothing to the payout's row. */
+    public static boolean isRecorded(StoredPayoutOrBuilder payout, ConflictingReceipt conflict) {
+        boolean isArrival = conflict.getInvalidResult().isEmpty()
+                || conflict.getInvalidResult().equals(ARRIVAL_RESULT);
+        return findEntryIndex(payout, conflict) >= 0
+                || (isArrival && payout.hasBankReturn() && payout.getReceiptId().equals(conflict.getReceiptId()));
+    }
+
+    /** Returns whether an operator has reviewed the conflict of {@code receipt}, and no other has appeared since. */
+    public static boolean isReviewed(StoredPayoutOrBuilder payout, Receipt receipt) {
+        return !payout.getConflictOpen() && findEntryIndex(payout, create(receipt, "")) >= 0;
+    }
+
+    public static ConflictingReceipt create(Receipt receipt, String explanation) {
+        PayoutRequest received = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        ConflictingReceipt.Builder conflict = ConflictingReceipt.newBuilder()
+                .setIdempotencyKey(receipt.getIdempotencyKey())
+                .setReceiptId(receipt.getReceiptId())
+                .setDeclined(receipt.getDeclined())
+                .setExplanation(explanation)
+                .setInvalidResult(getInvalidResult(receipt))
+                .setAmountMinor(received.getAmountMinor())
+                .setCurrency(received.getCurrency());
+        if (receipt.getLacksAmount()) {
+            conflict.setDeferredReturn(PayoutReturns.create(receipt));
+        }
+        return conflict.build();
+    }
+
+    /** Returns why {@code receipt} conflicts with the known receipt of its key, or null if it repeats that one. */
+    public static @Nullable String explainSecondReceipt(
+            String knownReceiptId, boolean isKnownDeclined, Receipt receipt) {
+        if (receipt.getDeclined() != isKnownDeclined) {
+            return "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
+        }
+        return knownReceiptId.equals(receipt.getReceiptId())
+                ? null
+                : "The provider has two receipts for this key: receipt_id=%s and receipt_id=%s."
+                        .formatted(knownReceiptId, receipt.getReceiptId());
+    }
+
+    /** Returns the conflict of a receipt whose content differs from its payout's. */
+    public static ConflictingReceipt createMismatch(Receipt receipt) {
+        return create(
+                receipt,
+                "receipt_id=%s is for other content than the payout with this key.".formatted(receipt.getReceiptId()));
+    }
+
+    /** Returns the conflict that stops a payout until its body is known. The receipt, if it matches then, removes it. */
+    public static ConflictingReceipt createUndecidable(Receipt receipt) {
+        return create(receipt, describeUndecidable(receipt.getReceiptId()));
+    }
+
+    /** Returns whether {@code payout} has a conflict from {@link #createUndecidable}, and now the body that decides it. */
+    public static boolean hasDecidableConflict(StoredPayoutOrBuilder payout) {
+        return !payout.getBody().isEmpty()
+                && payout.getConflictingReceiptsList().stream()
+                        .anyMatch(conflict ->
+                                conflict.getExplanation().equals(describeUndecidable(conflict.getReceiptId())));
+    }
+
+    /** Stored conflicts are recognized by this text, so it must not change. */
+    private static String describeUndecidable(String receiptId) {
+        return "receipt_id=%s cannot be compared, because this unresolved entry of release 0.3.0 has no bank numbers. Submit the payout again, and it is checked."
+                .formatted(receiptId);
+    }
+
+    /** Returns the conflict of a receipt that has an {@code invalid_reason}. */
+    public static ConflictingReceipt createInvalid(Receipt receipt) {
+        return create(
+                receipt, "receipt_id=%s is invalid: %s.".formatted(receipt.getReceiptId(), receipt.getInvalidReason()));
+    }
+}

@@ -1,0 +1,103 @@
+package dev.payoutdb.server.node.state.store;
+
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The keys of the payouts in one state, by commit position. A drained backlog leaves as many tombstones in the store,
+ * and a scan that walked them all would block the event loop. So this counts the rows in each range of positions, and a
+ * scan reads only a few ranges that have rows.
+ */
+public final class KeyIndex implements WriteBackTable {
+    private static final int RANGE_BITS = 13;
+    private static final int MAX_RANGES_PER_SCAN = 8;
+    private static final int LOAD_PAGE_ROWS = 10_000;
+    private static final int ENTRY_BYTES = 80;
+
+    private final PositionTable<String> table;
+    private final NavigableMap<Long, Integer> rowCountByRange = new TreeMap<>();
+
+    /** Insertions that the table lacks. Most are deleted again before a scan or a write needs them in order. */
+    private Long2ObjectMap<String> newKeys = new Long2ObjectOpenHashMap<>();
+
+    public KeyIndex(PositionTable<String> table) {
+        this.table = table;
+        NavigableMap<Long, String> page = table.scan(0, LOAD_PAGE_ROWS);
+        while (!page.isEmpty()) {
+            page.keySet().forEach(position -> addToCount(position, 1));
+            page = table.scan(page.lastKey(), LOAD_PAGE_ROWS);
+        }
+    }
+
+    public WriteBackTable getTable() {
+        return this;
+    }
+
+    public void insert(long position, String idempotencyKey) {
+        newKeys.put(position, idempotencyKey);
+    }
+
+    public void delete(long position) {
+        if (newKeys.remove(position) == null) {
+            table.delete(position);
+            addToCount(position, -1);
+        }
+    }
+
+    private void moveNewKeysToTable() {
+        if (!newKeys.isEmpty()) {
+            newKeys.keySet().longStream().sorted().forEach(position -> {
+                table.insert(position, newKeys.get(position));
+                addToCount(position, 1);
+            });
+            newKeys = new Long2ObjectOpenHashMap<>();
+        }
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        return table.getDirtyBytes() + (long) newKeys.size() * ENTRY_BYTES;
+    }
+
+    @Override
+    public Iterable<Mutation> freezeGeneration() {
+        moveNewKeysToTable();
+        return table.freezeGeneration();
+    }
+
+    @Override
+    public void dropFrozenGeneration() {
+        table.dropFrozenGeneration();
+    }
+
+    private void addToCount(long position, int change) {
+        rowCountByRange.merge(
+                position >> RANGE_BITS, change, (count, added) -> count + added == 0 ? null : count + added);
+    }
+
+    /** Returns the next entries after {@code afterPosition}: at most {@code limit}, and none only at the end. */
+    public List<IndexEntry> scan(long afterPosition, int limit) {
+        moveNewKeysToTable();
+        List<IndexEntry> entries = new ArrayList<>();
+        int rangeCount = 0;
+        for (long range :
+                rowCountByRange.tailMap(afterPosition >> RANGE_BITS, true).keySet()) {
+            long cursor = Math.max(afterPosition, (range << RANGE_BITS) - 1);
+            long lastPosition = ((range + 1) << RANGE_BITS) - 1;
+            while (entries.size() < limit && cursor < lastPosition) {
+                NavigableMap<Long, String> rows = table.scan(cursor, lastPosition, limit - entries.size());
+                rows.forEach((position, key) -> entries.add(new IndexEntry(position, key)));
+                cursor = rows.isEmpty() ? lastPosition : rows.lastKey();
+            }
+            if (entries.size() == limit || ++rangeCount == MAX_RANGES_PER_SCAN) {
+                break;
+            }
+        }
+        return entries;
+    }
+}

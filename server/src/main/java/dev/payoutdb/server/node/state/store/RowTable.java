@@ -1,0 +1,328 @@
+package dev.payoutdb.server.node.state.store;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.storage.kv.DamagedStoreException;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows by string key, which are never deleted. A row of the open generation has the mutable type {@code M}, so that
+ * changing it again costs a few field writes, until it is packed. Every other row has the immutable type {@code I}.
+ */
+public final class RowTable<M, I> implements WriteBackTable {
+
+    /** Converts between a row's three forms, and estimates the heap that its mutable form takes. */
+    public record Codec<M, I>(
+            Function<M, I> freezer,
+            Function<I, M> thawer,
+            Function<I, byte[]> encoder,
+            Function<byte[], I> decoder,
+            ToIntFunction<M> weigher) {
+        /** Returns the codec of rows that are replaced as a whole. */
+        public static <T extends MessageLite> Codec<T, T> createForMessage(Parser<T> parser) {
+            return new Codec<>(
+                    Function.identity(),
+                    Function.identity(),
+                    MessageLite::toByteArray,
+                    bytes -> Protos.parse(parser, bytes),
+                    MessageLite::getSerializedSize);
+        }
+    }
+
+    /** A row that is being read ahead. {@code row} stays null if the store has none. */
+    private static final class Slot<I> {
+        boolean isLoaded;
+
+        @Nullable
+        I row;
+    }
+
+    /** A read of rows from the store, ahead of their use. */
+    public final class Load {
+        private final List<String> keys = new ArrayList<>();
+        private final List<Slot<I>> slots = new ArrayList<>();
+        private int readCount;
+
+        /** Reads the rows on another thread, if there are any, and then runs {@code onLoaded} with those that exist. */
+        public void start(EventLoop loop, Consumer<List<I>> onLoaded) {
+            List<I> rows = new ArrayList<>();
+            if (keys.isEmpty()) {
+                onLoaded.accept(rows);
+                return;
+            }
+            loop.executeBlocking(() -> read(rows), () -> {
+                slots.subList(0, readCount).forEach(slot -> slot.isLoaded = true);
+                onLoaded.accept(rows);
+            });
+        }
+
+        private void read(List<I> rows) {
+            try {
+                for (long byteCount = 0; readCount < keys.size() && byteCount < MAX_LOAD_BYTES; readCount++) {
+                    byte[] encoded = store.get(encodeKey(keys.get(readCount)));
+                    if (encoded != null) {
+                        I row = codec.decoder().apply(encoded);
+                        slots.get(readCount).row = row;
+                        rows.add(row);
+                        byteCount += encoded.length;
+                    }
+                }
+            } catch (DamagedStoreException _) {
+                // The remaining slots stay unloaded, so the event loop meets the damage if it needs that row.
+            }
+        }
+
+        /** Frees the rows that were not changed. */
+        public void release() {
+            for (int index = 0; index < keys.size() && !readAhead.isEmpty(); index++) {
+                readAhead.remove(keys.get(index), slots.get(index));
+            }
+        }
+    }
+
+    private static final int SAMPLE_INTERVAL = 16;
+
+    /** The event loop reads the rest of a larger load itself. */
+    private static final int MAX_LOAD_BYTES = 2 << 20;
+    /** The heap that a packed row takes beside its bytes: its header and its index slots. */
+    private static final int PACKED_ROW_OVERHEAD_BYTES = 48;
+
+    private final KeyValueStore store;
+    private final char prefix;
+    private final Codec<M, I> codec;
+
+    /** Has only keys that neither generation has, so that the store's row is current. A change removes its key. */
+    private final Map<String, Slot<I>> readAhead = new HashMap<>();
+
+    // The open generation and then the frozen one. The first of these four that has a key has its current row.
+    private Map<String, M> dirty = new HashMap<>();
+    private PackedRows packed = new PackedRows();
+    private Map<String, I> frozen = new HashMap<>();
+    private PackedRows frozenPacked = new PackedRows();
+
+    private long dirtyBytes;
+    private long storeReadCount;
+
+    public RowTable(KeyValueStore store, char prefix, Codec<M, I> codec) {
+        this.store = store;
+        this.prefix = prefix;
+        this.codec = codec;
+    }
+
+    @Nullable
+    public I find(String key) {
+        M row = dirty.get(key);
+        return row == null ? findClean(key) : codec.freezer().apply(row);
+    }
+
+    @Nullable
+    public M findDirty(String key) {
+        return dirty.get(key);
+    }
+
+    /** Returns a row that has no mutable form. */
+    @Nullable
+    public I findClean(String key) {
+        Slot<I> slot = readAhead.get(key);
+        if (slot != null && slot.isLoaded) {
+            storeReadCount++;
+            return slot.row;
+        }
+        I row = decodeRow(packed.get(key));
+        if (row == null) {
+            row = frozen.get(key);
+        }
+        if (row == null) {
+            row = decodeRow(frozenPacked.get(key));
+        }
+        if (row != null) {
+            return row;
+        }
+
+        storeReadCount++;
+        return decodeRow(store.get(encodeKey(key)));
+    }
+
+    /** Returns how many lookups the store has answered, with or without a read-ahead. */
+    public long getStoreReadCount() {
+        return storeReadCount;
+    }
+
+    private @Nullable I decodeRow(byte @Nullable [] encoded) {
+        return encoded == null ? null : codec.decoder().apply(encoded);
+    }
+
+    /** Returns the row of {@code key} for changing. */
+    @Nullable
+    public M findForUpdate(String key) {
+        M row = dirty.get(key);
+        if (row != null) {
+            return row;
+        }
+        I clean = findClean(key);
+        return clean == null ? null : add(key, codec.thawer().apply(clean));
+    }
+
+    /** Adds a row that has no mutable form yet, and returns it. */
+    public M add(String key, M row) {
+        dirty.put(key, row);
+        removeReadAhead(key);
+        dirtyBytes += codec.weigher().applyAsInt(row);
+        return row;
+    }
+
+    /** Encodes the mutable row of {@code key}, if there is one. Later changes of that object would be lost. */
+    public void pack(String key) {
+        M row = dirty.remove(key);
+        if (row != null) {
+            dirtyBytes -= codec.weigher().applyAsInt(row);
+            packRow(key, codec.freezer().apply(row));
+        }
+    }
+
+    /** Adds a row that has no mutable form, and is unlikely to change. */
+    public void addPacked(String key, I row) {
+        removeReadAhead(key);
+        packRow(key, row);
+    }
+
+    private void packRow(String key, I row) {
+        byte[] encoded = codec.encoder().apply(row);
+        packed.put(key, encoded);
+        // A write copies its rows twice outside the heap. Packed rows fit a generation most densely, so they weigh
+        // more.
+        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + (key.length() + encoded.length) * 7L / 4;
+    }
+
+    private void removeReadAhead(String key) {
+        if (!readAhead.isEmpty()) {
+            readAhead.remove(key);
+        }
+    }
+
+    /** Returns whether the row of {@code key} is recent, so that reading it probably needs no disk access. */
+    public boolean isCached(String key) {
+        return store.isCached(encodeKey(key)) || isInMemory(key);
+    }
+
+    private boolean isInMemory(String key) {
+        return dirty.containsKey(key) || packed.contains(key) || frozen.containsKey(key) || frozenPacked.contains(key);
+    }
+
+    /** Prepares a read of those of {@code keys} that are not in memory, or of none if a sample has no such key. */
+    public Load createLoad(List<String> keys) {
+        Load load = new Load();
+        int sampleIndex = 0;
+        while (sampleIndex < keys.size() && isInMemory(keys.get(sampleIndex))) {
+            sampleIndex += SAMPLE_INTERVAL;
+        }
+        if (sampleIndex >= keys.size()) {
+            return load;
+        }
+        for (String key : keys) {
+            if (!isInMemory(key)) {
+                Slot<I> slot = new Slot<>();
+                if (readAhead.putIfAbsent(key, slot) == null) {
+                    load.keys.add(key);
+                    load.slots.add(slot);
+                }
+            }
+        }
+        return load;
+    }
+
+    /**
+     * Returns the next keys after {@code afterKey} that begin with {@code keyPrefix}, in the order of their bytes. There are
+     * fewer than {@code limit} only at the end.
+     */
+    public List<String> scanKeys(String keyPrefix, String afterKey, int limit) {
+        byte[] startKey = encodeKey(afterKey.isEmpty() ? keyPrefix : afterKey + '\0');
+        byte[] endKey = encodeKey(keyPrefix);
+        // UTF-8 has no byte 0xff.
+        endKey[endKey.length - 1]++;
+        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        Consumer<byte[]> collector = key -> {
+            if (Arrays.compareUnsigned(key, startKey) >= 0
+                    && Arrays.compareUnsigned(key, keys.size() < limit ? endKey : keys.last()) < 0
+                    && keys.add(key)
+                    && keys.size() > limit) {
+                keys.removeLast();
+            }
+        };
+        store.scan(startKey, endKey, limit).forEach(row -> collector.accept(row.key()));
+        Consumer<String> encoder = key -> collector.accept(encodeKey(key));
+        frozenPacked.forEachKey(encoder);
+        packed.forEachKey(encoder);
+        Iterables.concat(frozen.keySet(), dirty.keySet()).forEach(encoder);
+        return keys.stream()
+                .map(key -> new String(key, 1, key.length - 1, StandardCharsets.UTF_8))
+                .toList();
+    }
+
+    /** Accounts for a row of the open generation that has grown. */
+    public void addDirtyBytes(int byteCount) {
+        dirtyBytes += byteCount;
+    }
+
+    @Override
+    public long getDirtyBytes() {
+        return dirtyBytes;
+    }
+
+    @Override
+    public Iterable<Mutation> freezeGeneration() {
+        Map<String, I> generation = HashMap.newHashMap(dirty.size());
+        dirty.forEach((key, row) -> generation.put(key, codec.freezer().apply(row)));
+        PackedRows packedGeneration = packed;
+        dirty.keySet().forEach(key -> packedGeneration.put(key, null));
+        dirty = new HashMap<>();
+        packed = frozenPacked;
+        packed.clear();
+        frozen = generation;
+        frozenPacked = packedGeneration;
+        dirtyBytes = 0;
+        // The memtable resumes each insertion from the previous one, so sorted keys avoid most of its cache misses.
+        return Iterables.concat(
+                () -> packedGeneration.iterateInKeyOrder((byte) prefix), () -> iterateInKeyOrder(generation));
+    }
+
+    private Iterator<Mutation> iterateInKeyOrder(Map<String, I> generation) {
+        List<Map.Entry<String, I>> rows = new ArrayList<>(generation.entrySet());
+        rows.sort(Map.Entry.comparingByKey());
+        return Iterators.transform(
+                rows.iterator(),
+                row -> new Mutation(encodeKey(row.getKey()), codec.encoder().apply(row.getValue())));
+    }
+
+    @Override
+    public void dropFrozenGeneration() {
+        frozen = new HashMap<>();
+        frozenPacked = new PackedRows();
+    }
+
+    private byte[] encodeKey(String key) {
+        return encodeKey(prefix, key);
+    }
+
+    public static byte[] encodeKey(char prefix, String key) {
+        return (prefix + key).getBytes(StandardCharsets.UTF_8);
+    }
+}

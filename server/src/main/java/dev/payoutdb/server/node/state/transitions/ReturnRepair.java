@@ -1,0 +1,98 @@
+package dev.payoutdb.server.node.state.transitions;
+
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.ReturnedPayment;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateTables;
+import dev.payoutdb.server.node.state.payout.PayoutReturns;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
+import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.state.store.KeyIndex;
+import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Corrects the returns that the rules before version 4 recorded wrongly. It runs at a record and not in the migration, because
+ * nodes migrate at different positions. See journal/bugs/partial-return-counts-as-whole.md.
+ */
+final class ReturnRepair {
+    private static final int SCAN_LIMIT = 1_000;
+
+    private final ShardState state;
+    private final ResultTransitions results;
+
+    ReturnRepair(ShardState state, ResultTransitions results) {
+        this.state = state;
+        this.results = results;
+    }
+
+    /** Repairs every payout that is owed, in conflict or without its receipt. */
+    void repairAll(RecordStamp stamp) {
+        StateTables tables = state.tables;
+        for (KeyIndex index : List.of(tables.failed, tables.conflicts, tables.pending, tables.awaitingReceipt)) {
+            for (List<IndexEntry> entries = index.scan(0, SCAN_LIMIT);
+                    !entries.isEmpty();
+                    entries = index.scan(entries.getLast().position(), SCAN_LIMIT)) {
+                for (IndexEntry entry : entries) {
+                    repairChain(entry.idempotencyKey(), stamp);
+                    forEachInChain(entry.idempotencyKey(), payout -> results.revokeUncheckedReversals(payout, stamp));
+                    results.reopenIfResolvedByReversedReceipt(entry.idempotencyKey(), true, stamp);
+                }
+            }
+        }
+    }
+
+    /** Repairs the partial returns of {@code idempotencyKey}, which may be empty, and of the payouts that it replaces. */
+    void repairChain(String idempotencyKey, RecordStamp stamp) {
+        if (state.usesRulesOfVersion4()) {
+            forEachInChain(idempotencyKey, payout -> {
+                if (payout.hasBankReturn()) {
+                    findPartialReturn(payout).ifPresent(returned -> results.applyReturn(returned, stamp));
+                }
+            });
+        }
+    }
+
+    private void forEachInChain(String idempotencyKey, Consumer<StoredPayoutOrBuilder> action) {
+        String key = idempotencyKey;
+        while (!key.isEmpty()) {
+            StoredPayoutOrBuilder payout = state.findPayoutView(key);
+            if (payout == null) {
+                return;
+            }
+            key = payout.getEvidence().getReplaces();
+            action.accept(payout);
+        }
+    }
+
+    /** A finding has the return's content, or a later reading of the return has attached it as a conflict. */
+    private Optional<PayoutReturn> findPartialReturn(StoredPayoutOrBuilder payout) {
+        String key = payout.getEvidence().getIdempotencyKey();
+        String returnId = payout.getBankReturn().getReceiptId();
+        int index = PayoutRules.findConflictIndex(payout, returnId);
+        ConflictingReceipt conflict =
+                index < 0 ? ConflictingReceipt.getDefaultInstance() : payout.getConflictingReceipts(index);
+        if (conflict.getDeclined() && !returnId.equals(payout.getReceiptId())) {
+            return Optional.of(PayoutReturn.newBuilder()
+                    .setIdempotencyKey(key)
+                    .setReceiptId(returnId)
+                    .setReturnedReceiptId(payout.getReceiptId())
+                    .setPayment(ReturnedPayment.newBuilder()
+                            .setAmountMinor(conflict.getAmountMinor())
+                            .setCurrency(conflict.getCurrency()))
+                    .build());
+        }
+        return state.getUnexplainedReceipts().findByKey(key).stream()
+                .filter(finding -> finding.getKind() != UnexplainedReceipt.Kind.INVALID)
+                .map(PayoutReturns::create)
+                .filter(returned -> returned.getReceiptId().equals(returnId)
+                        && returned.getReturnedReceiptId().equals(payout.getReceiptId())
+                        && !PayoutReturns.matchesPayout(returned, payout))
+                .findFirst();
+    }
+}

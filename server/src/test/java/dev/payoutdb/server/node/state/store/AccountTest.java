@@ -1,0 +1,62 @@
+package dev.payoutdb.server.node.state.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredAccount;
+import dev.payoutdb.core.proto.Total;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class AccountTest {
+    @Test
+    void encodesAndDecodesTheBytesThatProtobufGives() {
+        Random random = new Random(1);
+        TotalSet expectedTotals = new TotalSet(List.of());
+        Account account = new Account();
+        List<String> cancelledRunKeys = new ArrayList<>();
+        for (int payoutCount = 1; payoutCount <= 2_000; payoutCount++) {
+            PayoutEvidence payout = PayoutEvidence.newBuilder()
+                    .setIdempotencyKey("k" + "€".repeat(random.nextInt(200)))
+                    .setCurrency(List.of("USD", "EUR", "JPY").get(random.nextInt(3)))
+                    .setAmountMinor(Long.MAX_VALUE >> random.nextInt(63))
+                    .build();
+            PayoutState state = PayoutState.forNumber(random.nextInt(1, 6));
+            RecordStamp stamp =
+                    new RecordStamp(Long.MAX_VALUE >> random.nextInt(63), Long.MAX_VALUE >> random.nextInt(63), 0);
+            account.addPayout(payout, PayoutState.PENDING, stamp);
+            account.movePayout(payout, PayoutState.PENDING, state, stamp);
+            expectedTotals.add(payout, state, GapStatus.GAP_STATUS_UNSPECIFIED, 1);
+            if (payoutCount % 50 == 0) {
+                cancelledRunKeys.add(payoutCount + payout.getIdempotencyKey());
+                account.addCancelledRunKey(cancelledRunKeys.getLast());
+                account.addCancelledRunKey(cancelledRunKeys.getLast());
+            }
+
+            byte[] row = account.encodeRow();
+
+            assertThat(row)
+                    .isEqualTo(StoredAccount.newBuilder()
+                            .setPayoutCount(payoutCount)
+                            .addAllTotals(expectedTotals.toTotals())
+                            .setNewestKey(payout.getIdempotencyKey())
+                            .setVersionEpoch(stamp.epoch())
+                            .setVersion(stamp.position())
+                            .addAllCancelledRunKeys(cancelledRunKeys.subList(
+                                    Math.max(0, cancelledRunKeys.size() - 16), cancelledRunKeys.size()))
+                            .build()
+                            .toByteArray());
+            account = Account.decodeRow(row);
+        }
+    }
+
+    @Test
+    void coversEveryFieldOfTheSchema() {
+        assertThat(StoredAccount.getDescriptor().getFields()).hasSize(6);
+        assertThat(Total.getDescriptor().getFields()).hasSize(6);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.payoutdb.server.node.state.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.server.gateway.ManualLoop;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.RocksKeyValueStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowTableTest {
+    @Test
+    void returnsTheChangeOfARowThatWasReadAhead(@TempDir Path directory) {
+        try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+            RowTable<String, String> table = createTable(store);
+            table.add("changed", "old");
+            table.add("unchanged", "same");
+            writeGeneration(table, store);
+            ManualLoop loop = new ManualLoop();
+            table.createLoad(List.of("changed", "unchanged", "added", "absent")).start(loop, _ -> {});
+            loop.advance(1);
+
+            table.add("changed", "new");
+            table.add("added", "first");
+            writeGeneration(table, store);
+
+            // A read from the store would return these.
+            store.write(Stream.of("unchanged", "absent")
+                    .map(key -> new Mutation(RowTable.encodeKey('c', key), new byte[1]))
+                    .toList());
+            assertThat(table.find("unchanged")).isEqualTo("same");
+            assertThat(table.find("absent")).isNull();
+
+            assertThat(table.find("changed")).isEqualTo("new");
+            assertThat(table.find("added")).isEqualTo("first");
+        }
+    }
+
+    @Test
+    void returnsAndWritesTheLastChangeOfRowsThatArePackedAtAnyTime(@TempDir Path directory) {
+        try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+            RowTable<String, String> table = createTable(store);
+            Map<String, String> expectedRows = new HashMap<>();
+            List<Mutation> unwritten = new ArrayList<>();
+            Random random = new Random(1);
+            for (int step = 0; step < 100_000; step++) {
+                String key = "kë" + random.nextInt(300);
+                if (random.nextBoolean()) {
+                    table.pack(key);
+                } else if (table.findDirty(key) == null && random.nextBoolean()) {
+                    table.addPacked(key, "packed-" + step);
+                    expectedRows.put(key, "packed-" + step);
+                } else if (table.findDirty(key) == null) {
+                    expectedRows.put(
+                            key,
+                            table.add(
+                                    key, step + "-".repeat(random.nextInt(random.nextInt(200) == 0 ? 100_000 : 200))));
+                }
+                if (random.nextInt(400) == 0) {
+                    store.write(unwritten);
+                    unwritten.clear();
+                    if (random.nextInt(4) == 0) {
+                        table.dropFrozenGeneration();
+                    }
+                    table.freezeGeneration().forEach(unwritten::add);
+                    assertThat(unwritten)
+                            .extracting(mutation -> new String(mutation.key(), UTF_8))
+                            .doesNotHaveDuplicates();
+                }
+                String readKey = "kë" + random.nextInt(300);
+                assertThat(table.find(readKey)).as("step=%d", step).isEqualTo(expectedRows.get(readKey));
+            }
+            store.write(unwritten);
+            writeGeneration(table, store);
+            RowTable<String, String> reopened = createTable(store);
+            expectedRows.forEach((key, row) -> assertThat(reopened.find(key)).isEqualTo(row));
+        }
+    }
+
+    private static RowTable<String, String> createTable(KeyValueStore store) {
+        return new RowTable<>(
+                store,
+                'c',
+                new RowTable.Codec<>(
+                        Function.identity(),
+                        Function.identity(),
+                        row -> row.getBytes(UTF_8),
+                        bytes -> new String(bytes, UTF_8),
+                        String::length));
+    }
+
+    private static void writeGeneration(WriteBackTable table, KeyValueStore store) {
+        store.write(table.freezeGeneration());
+        table.dropFrozenGeneration();
+    }
+}
