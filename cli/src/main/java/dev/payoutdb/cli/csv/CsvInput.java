@@ -42,7 +42,6 @@ public final class CsvInput implements Closeable {
     private static final CharMatcher PADDING =
             CharMatcher.whitespace().or(CharMatcher.anyOf("\uFEFF\u200B")).precomputed();
 
-    private static final CharMatcher CELL_DELIMITERS = CharMatcher.anyOf("\r\n\"");
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern NUMBER = Pattern.compile("([A-Z]{3} ?)?\\P{L}*\\d\\P{L}*( ?[A-Z]{3})?");
     private static final Pattern DATE = Pattern.compile("\\d+[-/]\\d.*|\\d\\d?\\.\\d\\d?\\.\\d+");
@@ -115,8 +114,6 @@ public final class CsvInput implements Closeable {
         this.path = path;
         this.requiredColumns = requiredColumns;
         this.charset = options.charset;
-        ignoredColumns =
-                options.ignoredHeaders.stream().map(CsvInput::normalizeColumn).toList();
         if (!Files.exists(path) || Files.isDirectory(path)) {
             throw createError("the file does not exist, or is a directory");
         }
@@ -125,6 +122,8 @@ public final class CsvInput implements Closeable {
                 throw createError("--column names the header %s twice".formatted(headerText));
             }
         });
+        ignoredColumns =
+                options.ignoredHeaders.stream().map(this::resolveHeader).toList();
         source = new LastCharacterReader(Files.newBufferedReader(path, charset));
         reader = new BufferedReader(source);
         try {
@@ -151,22 +150,27 @@ public final class CsvInput implements Closeable {
                         .replaceAll("[^\\p{L}\\p{N}]+", "_"));
     }
 
-    /** A column that {@code --column} has replaced by another is kept under a name that nothing reads. */
-    private String resolveHeader(String headerText) {
+    /** Returns the column of {@code headerText}. One that {@code --column} has replaced is kept under a name that nothing reads. */
+    public String resolveHeader(String headerText) {
         String name = normalizeColumn(headerText);
         return columnsByHeader.getOrDefault(name, columnsByHeader.containsValue(name) ? "original_" + name : name);
     }
 
-    /** Returns whether a line break or a quote closes the last cell. Valid once {@link #readRow} has returned null. */
-    public boolean endsWithDelimiter() {
-        return CELL_DELIMITERS.matches(source.lastCharacter);
+    /** Returns the file's last character. Valid once {@link #readRow} has returned null. */
+    public char getLastCharacter() {
+        return source.lastCharacter;
+    }
+
+    /** Returns whether {@code --column} has put another column in the position of {@code column}. */
+    public boolean isReplaced(String column) {
+        return columnsByHeader.values().stream().anyMatch(name -> column.equals("original_" + name));
     }
 
     public List<String> getColumns() {
         return header.columns();
     }
 
-    /** Returns the header of a required {@code column} as the file has it, with the symbols that its name lacks. */
+    /** Returns the header of {@code column} as the file has it, with the symbols that its name lacks. */
     public String getHeaderText(String column) {
         return header.cells().get(header.columns().indexOf(column));
     }

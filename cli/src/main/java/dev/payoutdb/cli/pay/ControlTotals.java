@@ -10,6 +10,7 @@ import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.BankScheme;
 import dev.payoutdb.core.payout.DestinationRules;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ final class ControlTotals {
 
     private static final Set<String> BANK_NUMBER_COLUMNS = Set.of("account_number", "routing_number");
 
+    private static final Set<String> TEXT_COLUMNS = Set.of("account_id", "replaces", "holder_name", "reference");
+
     /** With fewer rows, one wage is too often the sum of the others. */
     private static final int MIN_SUMMED_ROW_COUNT = 3;
 
@@ -57,7 +60,7 @@ final class ControlTotals {
     private final CsvInput input;
     private final PayrollOptions options;
     private final List<String> keyColumns;
-    private final List<String> instructionColumns;
+    private final OtherColumns otherColumns;
     private final SplitAmounts splitAmounts;
     private final List<ExpectedTotal> totalRows = new ArrayList<>();
     private final Map<String, CurrencyRows> rowsByCurrency = new TreeMap<>();
@@ -65,11 +68,11 @@ final class ControlTotals {
     private CsvInput.@Nullable Row lastPayoutRow;
     private @Nullable PayoutRequest lastPayout;
 
-    ControlTotals(CsvInput input, PayrollOptions options, List<String> keyColumns, List<String> instructionColumns) {
+    ControlTotals(CsvInput input, PayrollOptions options, List<String> keyColumns, OtherColumns otherColumns) {
         this.input = input;
         this.options = options;
         this.keyColumns = keyColumns;
-        this.instructionColumns = instructionColumns;
+        this.otherColumns = otherColumns;
         splitAmounts = new SplitAmounts(input);
     }
 
@@ -162,7 +165,7 @@ final class ControlTotals {
             }
         }
         // A total proves only that the amounts are whole.
-        checkLastCell(options.expectedTotals.isEmpty() ? unverifiedCurrencies : Set.of());
+        checkLastRow(options.expectedTotals.isEmpty() ? unverifiedCurrencies : Set.of());
     }
 
     private void checkForUnlabelledTotal(String currency) {
@@ -176,41 +179,48 @@ final class ControlTotals {
         }
     }
 
-    /** A file that was cut inside its last cell ends without a line break, but so do many whole files. */
-    private void checkLastCell(Set<String> unverifiedCurrencies) {
+    /** Returns whether the file has a count or a total that {@link #verifyFile} compares with its rows. */
+    boolean hasControlTotal() {
+        return options.expectedCount != null || !options.expectedTotals.isEmpty() || !totalRows.isEmpty();
+    }
+
+    /**
+     * A last row without a line break needs proof of two things: that no row follows it, which is a control total, and that its
+     * last cell is whole.
+     */
+    private void checkLastRow(Set<String> unverifiedCurrencies) {
         CsvInput.Row row = requireNonNull(lastPayoutRow);
         PayoutRequest request = requireNonNull(lastPayout);
-        if (input.endsWithDelimiter() || row.number() != lastRowNumber) {
+        char lastCharacter = input.getLastCharacter();
+        if (lastCharacter == '\n' || lastCharacter == '\r' || row.number() != lastRowNumber) {
             return;
         }
-        int index = row.cells().size() - 1;
-        String column = row.columns().get(index);
-        String cell = row.getCell(column);
+        String column = row.columns().get(row.cells().size() - 1);
         boolean mayBeCut;
         if (column.equals("amount")) {
-            mayBeCut = unverifiedCurrencies.contains(request.currency()) && mayBeCutAmount(cell, request);
+            mayBeCut =
+                    unverifiedCurrencies.contains(request.currency()) && mayBeCutAmount(row.getCell(column), request);
         } else if (BANK_NUMBER_COLUMNS.contains(column)) {
             mayBeCut = !isWholeBankNumber(column, request.destination());
         } else {
-            // The other rows' lengths prove nothing: w1000 without its last character is as long as w999.
-            mayBeCut = column.equals("account_id")
-                    || column.equals("replaces")
-                    || keyColumns.contains(column)
-                    || instructionColumns.contains(column);
+            mayBeCut = TEXT_COLUMNS.contains(column) || keyColumns.contains(column) || otherColumns.isChecked(column);
         }
-        if (mayBeCut) {
+        mayBeCut &= lastCharacter != '"';
+        if (mayBeCut || !hasControlTotal()) {
             throw input.createError(
-                    "the file may be truncated: it ends without a line break, and the %s in row %d may lack its last characters. If it is whole, end it with a line break%s. Nothing was sent."
+                    "the file may be truncated: it ends without a line break, in the %s of row %d. If it is whole, end it with a line break%s. Nothing was sent."
                             .formatted(
-                                    column, row.number(), column.equals("amount") ? ", or pass --expect-total" : ""));
+                                    column.isEmpty() ? "last cell" : column,
+                                    row.number(),
+                                    !mayBeCut || column.equals("amount") ? ", or pass --expect-total" : ""));
         }
     }
 
     /** Only a format with a fixed length and check digits proves that a number is whole. An IBAN needs no routing number. */
     private static boolean isWholeBankNumber(String column, Destination destination) {
         return DestinationRules.hasIbanPrefix(destination.accountNumber())
-                || IdentifierCells.isClabe(destination.accountNumber())
-                || (column.equals("routing_number") && DestinationRules.isAbaNumber(destination.routingNumber()));
+                || BankScheme.MX.isAccountNumber(destination.accountNumber())
+                || (column.equals("routing_number") && BankScheme.US.isRoutingNumber(destination.routingNumber()));
     }
 
     /** Only a currency symbol or the last of its decimals proves that an amount is whole. */

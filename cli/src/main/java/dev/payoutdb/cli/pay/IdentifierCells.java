@@ -1,10 +1,9 @@
 package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.InvalidRowException;
-import dev.payoutdb.core.payout.DestinationRules;
+import dev.payoutdb.core.payout.BankScheme;
 import dev.payoutdb.core.text.CsvCells;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses identifiers that a spreadsheet has treated as numbers. A message never quotes a bank number. */
@@ -25,8 +24,6 @@ final class IdentifierCells {
 
     private static final Pattern SHORT_ROUTING_NUMBER = Pattern.compile("[1-9]\\d{4,7}");
     private static final int ABA_LENGTH = 9;
-    private static final Pattern CLABE = Pattern.compile("\\d{18}");
-    private static final int[] CLABE_WEIGHTS = {3, 7, 1};
 
     private IdentifierCells() {}
 
@@ -72,18 +69,8 @@ final class IdentifierCells {
      * leading zero and a correct check digit is not. */
     static boolean mayBeRounded(String cell) {
         String digits = GROUPED_NUMBER.matcher(cell).matches() ? cell.replaceAll("\\D", "") : cell;
-        return TRUNCATED_NUMBER.matcher(digits).matches() && !(digits.startsWith("0") && isClabe(digits));
-    }
-
-    /** Returns whether {@code number} is a Mexican account number with a correct check digit. */
-    static boolean isClabe(String number) {
-        return CLABE.matcher(number).matches()
-                && IntStream.range(0, number.length())
-                                        .map(index -> (number.charAt(index) - '0')
-                                                * CLABE_WEIGHTS[index % CLABE_WEIGHTS.length])
-                                        .sum()
-                                % 10
-                        == 0;
+        return TRUNCATED_NUMBER.matcher(digits).matches()
+                && !(digits.startsWith("0") && BankScheme.MX.isAccountNumber(digits));
     }
 
     /** Refuses a US routing number that becomes valid when leading zeros are added. */
@@ -92,7 +79,7 @@ final class IdentifierCells {
             return;
         }
         String padded = "0".repeat(ABA_LENGTH - routingNumber.length()) + routingNumber;
-        if (DestinationRules.isAbaNumber(padded)) {
+        if (BankScheme.US.isRoutingNumber(padded)) {
             throw new InvalidRowException(
                     "routing_number has %d digits instead of 9, so a spreadsheet has dropped its leading zeros, and perhaps those of account_number."
                                     .formatted(routingNumber.length())

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Payroll implements Closeable {
     private final SpillFile<PayrollRow> rows = new SpillFile<>(PayrollRow.CODEC);
     private final AmountNotation notation = new AmountNotation();
     private final Map<String, Sum> totals = new TreeMap<>();
+    private final Map<String, Long> firstRowsByCurrency = new TreeMap<>();
     private List<String> ignoredColumns = List.of();
     private @Nullable EarlierPayments earlierPayments;
     private long rowCount;
@@ -56,9 +58,11 @@ final class Payroll implements Closeable {
             RowParser parser = new RowParser(input, options);
             ignoredColumns = parser.getIgnoredColumns();
             earlierPayments = new EarlierPayments(options, parser.derivesKeys(), ignoredColumns);
-            ControlTotals controlTotals = new ControlTotals(input, options, parser.getKeyColumns(), ignoredColumns);
+            ControlTotals controlTotals =
+                    new ControlTotals(input, options, parser.getKeyColumns(), parser.getOtherColumns());
             for (List<CsvInput.Row> chunk = readChunk(input); !chunk.isEmpty(); chunk = readChunk(input)) {
                 chunk.removeIf(controlTotals::addRow);
+                chunk.forEach(parser.getOtherColumns()::addRow);
                 for (ParseResult row :
                         chunk.parallelStream().map(row -> parseRow(parser, row)).toList()) {
                     addRow(row, controlTotals, keys, problems);
@@ -69,6 +73,10 @@ final class Payroll implements Closeable {
             if (rowCount == 0) {
                 throw input.createError("the file has a header, but no payouts");
             }
+            parser.getOtherColumns().verifyFile();
+            AmountHeader amountHeader = new AmountHeader(input, options.ignoredAmountWords);
+            firstRowsByCurrency.forEach(
+                    (currency, rowNumber) -> amountHeader.verifyCurrency(Currency.getInstance(currency), rowNumber));
             String cause = input.getColumns().contains("idempotency_key")
                     ? "repeats the idempotency_key of row "
                     : "needs a distinct value in a split column (see --split-column), because it repeats the account of row ";
@@ -120,6 +128,7 @@ final class Payroll implements Closeable {
         controlTotals.addPayout(source, request);
         getEarlierPayments().addRow(parsed.row());
         keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), source.number()));
+        firstRowsByCurrency.putIfAbsent(request.currency(), source.number());
         totals.computeIfAbsent(request.currency(), _ -> new Sum()).add(request.amountMinor());
     }
 

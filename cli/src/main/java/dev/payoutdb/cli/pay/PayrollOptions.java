@@ -35,6 +35,19 @@ final class PayrollOptions {
     CsvOptions csv = new CsvOptions();
 
     @Option(
+            names = "--require-value",
+            paramLabel = "HEADER=VALUE",
+            description =
+                    "Send nothing unless every row has this value in this column, as in Status=Approved. Repeat it for other columns, or for other permitted values.")
+    List<String> requiredValues = new ArrayList<>();
+
+    @Option(
+            names = "--ignore-amount-word",
+            paramLabel = "WORD",
+            description = "This word in the amount's header is no unit. Repeatable.")
+    List<String> ignoredAmountWords = new ArrayList<>();
+
+    @Option(
             names = "--trust-long-numbers",
             description = "Accept bank numbers that have only zeros after their 15th digit.")
     boolean trustsLongNumbers;

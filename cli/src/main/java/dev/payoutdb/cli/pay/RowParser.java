@@ -15,8 +15,6 @@ import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.text.CsvCells;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -36,17 +34,15 @@ final class RowParser {
 
     private final PayrollOptions options;
     private final AmountParser amountParser;
-    private final AmountHeader amountHeader;
     private final String splitColumn;
     private final List<String> ignoredColumns;
-    private final List<InstructionColumn> instructionColumns;
+    private final OtherColumns otherColumns;
     private final boolean derivesKeys;
     private final @Nullable String payRunRefusal;
 
     RowParser(CsvInput input, PayrollOptions options) {
         this.options = options;
         amountParser = new AmountParser(options.decimalSeparator, input.getSeparator() == ',');
-        amountHeader = new AmountHeader(input);
         splitColumn = CsvInput.normalizeColumn(requireNonNullElse(options.splitColumn, "split"));
         List<String> columns = input.getColumns();
         derivesKeys = !columns.contains(KEY_COLUMN);
@@ -70,17 +66,13 @@ final class RowParser {
                         REQUIRED_COLUMNS, OPTIONAL_COLUMNS, derivesKeys ? List.of(splitColumn) : List.<String>of())
                 .flatMap(List::stream)
                 .toList();
-        ignoredColumns = input.listUnusedColumns(usedColumns);
+        otherColumns = new OtherColumns(input, options, usedColumns);
+        ignoredColumns = otherColumns.listUnnamedColumns();
         for (String column : usedColumns) {
             if (!columns.contains(column)) {
                 checkDamagedHeader(input, column);
             }
         }
-        LocalDate today = LocalDate.now(ZoneId.systemDefault());
-        instructionColumns = Stream.concat(
-                        ignoredColumns.stream(), columns.stream().limit(1).filter(String::isEmpty))
-                .map(column -> new InstructionColumn(column, today))
-                .toList();
     }
 
     /** Ignoring a column that the file is meant to have would change the keys, or drop a part of the request. */
@@ -104,6 +96,10 @@ final class RowParser {
         return derivesKeys ? List.of("account_id", splitColumn) : List.of(KEY_COLUMN);
     }
 
+    OtherColumns getOtherColumns() {
+        return otherColumns;
+    }
+
     List<String> getIgnoredColumns() {
         return ignoredColumns;
     }
@@ -111,15 +107,12 @@ final class RowParser {
     ParsedRow parseRow(CsvInput.Row row) throws InvalidRowException {
         row.checkCellCount();
         row.checkUnnamedColumns();
-        for (InstructionColumn column : instructionColumns) {
-            column.checkRow(row);
-        }
+        otherColumns.checkRow(row);
         String accountId = IdentifierCells.parseIdentifier("account_id", row.getCell("account_id"));
         if (accountId.isEmpty()) {
             throw new InvalidRowException("account_id is empty. Delete the row if it is a subtotal or a note.");
         }
         Currency currency = parseCurrency(row.getCell("currency"));
-        amountHeader.checkCurrency(currency);
         AmountParser.Amount amount = amountParser.parseAmount(row.getCell("amount"), currency);
         Destination destination = new Destination(
                 IdentifierCells.parseBankNumber("routing_number", row.getCell("routing_number")),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.payoutdb.cli.CommandRun;
-import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Terminal;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class PayrollFileTest {
@@ -118,7 +116,7 @@ class PayrollFileTest {
                 "w2,5,USD,011000015,123456.0,B|formatted it as a number",
                 "w2,5,USD,011000015,####,B|error value",
                 "w2,5,USD,011000015,1234567890123450,B|15th digit",
-                "w2,5,MXN,012,012180001234567800,B|15th digit",
+                "w2,5,MXN,012,012180001234567800,B|check digit",
                 "w2,5,CNY,TESTCNBJ,6200 1234 5678 9010 000,B|15th digit",
                 "w2,5,USD,11000015,123,B|leading zeros",
                 "w2,1,234.50,USD,011000015,123,B|7 cells",
@@ -188,24 +186,51 @@ class PayrollFileTest {
             delimiter = '|',
             value = {
                 "Transaction Type|Credit|Debit",
-                "Type|Bonus|Reversal",
-                "Dr/Cr|CR|DR",
-                "Transaction Code|22|27",
+                "Pay method|Transfer|Check",
+                "Maksukielto|''|Kyllä",
+                "支払区分|振込|現金",
                 "On Hold|no|yes",
                 "Approved|Y|''",
-                "Status|Approved|Pending approval",
-                "Execution Date|2020-01-31T09:00|2999-01-01",
-                "Pay Date|1/31/20|31.01.2999",
-                "Value Date|31-Jan-2020|soon",
-                "Notes|Good work|Left in May - do not pay"
+                "Status|Approved|Approved except bonus",
+                "Pay Date|2020-01-31|2999-01-01",
+                "Notes|''|Left in May"
             })
-    void refusesColumnThatSaysNotToPay(String header, String harmlessCell, String stoppingCell) throws IOException {
-        String text = "%s,Department,%s\nw1,5,USD,011000015,123,A,Debit,%s\nw2,5,USD,011000015,124,B,Sales,%s\n"
-                .formatted(HEADER, header, harmlessCell, stoppingCell);
-        assertThat(runDryRun(text, "--pay-run", "jan").expectExit(5).errorOutput())
-                .contains("row 3: the column " + CsvInput.normalizeColumn(header))
+    void refusesUnknownColumnUntilOptionNamesIt(String header, String permittingCell, String otherCell)
+            throws IOException {
+        String format =
+                "%s,Department,%s,Unused\nw1,5,USD,011000015,123,A,Sales,%s,\nw2,5,USD,011000015,124,B,Sales,%s,\n";
+        String text = format.formatted(HEADER, header, permittingCell, otherCell);
+        assertThat(runDryRun(text, "--pay-run=jan").expectExit(5).errorOutput())
+                .contains(
+                        '"' + header + '"',
+                        "--column",
+                        "--require-value",
+                        ShellWords.formatOption("--ignore-column", header))
+                .doesNotContain("Department", "Unused");
+        runDryRun(text, "--pay-run=jan", "--ignore-column", header).expectExit(0);
+
+        String requirement = "--require-value=" + header + "=" + permittingCell;
+        assertThat(runDryRun(text, "--pay-run=jan", requirement).expectExit(5).errorOutput())
+                .contains("row 3: the column " + header)
                 .doesNotContain("row 2");
-        runDryRun(text, "--pay-run", "jan", "--ignore-column", header).expectExit(0);
+        runDryRun(format.formatted(HEADER, header, permittingCell, permittingCell), "--pay-run=jan", requirement)
+                .expectExit(0);
+        runDryRun(text, "--pay-run=jan", requirement, "--require-value=" + header + "=" + otherCell)
+                .expectExit(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Status=Approved", "currency", "=USD"})
+    void refusesRequiredValueWithoutColumn(String option) throws IOException {
+        assertThat(runDryRun(HEADER + ",\nw1,5,USD,011000015,123,A,\n", "--pay-run=jan", "--require-value=" + option)
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("must be HEADER=VALUE");
+    }
+
+    @Test
+    void quotesHeaderInSuggestedOption() throws IOException {
+        assertRefusal(HEADER + ",It's $(x)\nw1,5,USD,011000015,123,A,y\n", "--ignore-column='It'\\''s $(x)'");
     }
 
     @Test
@@ -215,7 +240,8 @@ class PayrollFileTest {
                         .expectExit(5)
                         .errorOutput())
                 .contains("line 2", "line 3");
-        runDryRun(firstLines + "for May, June\"\n", "--pay-run", "jan").expectExit(0);
+        runDryRun(firstLines + "for May, June\"\n", "--pay-run", "jan", "--ignore-column=note")
+                .expectExit(0);
     }
 
     @Test
@@ -238,7 +264,7 @@ class PayrollFileTest {
                 .contains("row 4 is 1,105.25", "1,005.25");
         runDryRun(text, "--pay-run", "jan", "--expect-count", "3").expectExit(5);
         runDryRun(text, "--pay-run", "jan", "--expect-total", "1005.26").expectExit(5);
-        assertThat(runDryRun(text + "w3,5,JPY,0005001,125,C\n", "--pay-run", "jan", "--expect-total", "1005.25 USD")
+        assertThat(runDryRun(text + "w3,5,JPY,0005001,1250,C\n", "--pay-run", "jan", "--expect-total", "1005.25 USD")
                         .expectExit(5)
                         .errorOutput())
                 .contains("JPY");
@@ -251,7 +277,8 @@ class PayrollFileTest {
         assertThat(runDryRun(text, "--pay-run", "jan").expectExit(5).errorOutput())
                 .contains("truncated");
         runDryRun(text + "\n", "--pay-run", "jan").expectExit(0);
-        runDryRun(text + "00.00", "--pay-run", "jan").expectExit(0);
+        assertRefusal(text + "00.00", "pass --expect-total");
+        runDryRun(text + "00.00", "--pay-run=jan", "--expect-count=2").expectExit(0);
     }
 
     @ParameterizedTest
@@ -293,6 +320,8 @@ class PayrollFileTest {
                 "account_id,idempotency_key;w999,jan-w999;w1000,jan-w100",
                 "reference,account_id;wage,w999;wage,w100",
                 "account_id,split;w1,;w2,",
+                "account_id,reference;w1,January;w2,Janu",
+                "account_id,unused;w1,;w2,",
                 "account_id,replaces;w1,;w2,",
                 "account_id,replaces;w1,dec:w1;w2,dec:w2"
             })
@@ -301,28 +330,39 @@ class PayrollFileTest {
         String text =
                 "amount,currency,routing_number,account_number,holder_name,%s\n5,USD,011000015,123,A,%s\n6,USD,011000015,124,B,%s"
                         .formatted(headers, firstCells, lastCells);
-        assertRefusal(text, "may be truncated");
+        assertThat(runDryRun(text, "--pay-run=jan", "--expect-total=11")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains("may be truncated");
         runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"Hold,N,''", "Notes,none,do not p", "Pay date,2020-01-01,2020-01-1"})
-    void refusesLastInstructionCellWithoutLineBreak(String header, String firstCell, String lastCell)
-            throws IOException {
-        String text = HEADER
-                + ",%s\nw1,5,USD,011000015,123,A,%s\nw2,6,USD,011000015,124,B,%s"
-                        .formatted(header, firstCell, lastCell);
-        assertRefusal(text, "may be truncated");
-        runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
-        runDryRun(text, "--pay-run=jan", "--ignore-column=" + header).expectExit(0);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A last holder_name or reference needs no line break",
-            withExceptions = AssertionError.class)
+    void acceptsLastCellWithoutLineBreakOnlyIfIgnoredAndCounted() throws IOException {
+        String text = HEADER + ",Status\nw1,5,USD,011000015,123,A,OK";
+        runDryRun(text, "--pay-run=jan", "--expect-count=1", "--require-value=Status=OK")
+                .expectExit(5);
+        runDryRun(text, "--pay-run=jan", "--ignore-column=Status").expectExit(5);
+        runDryRun(text, "--pay-run=jan", "--ignore-column=Status", "--expect-count=1")
+                .expectExit(0);
+    }
+
+    @Test
     void refusesFileCutInsideLastHolderName() throws IOException {
-        assertRefusal(HEADER + "\nw1,5,USD,011000015,123,Ann Exam", "may be truncated");
+        String text = HEADER + "\nw1,5,USD,011000015,123,Ann Exam";
+        assertRefusal(text, "may be truncated");
+        runDryRun(text, "--pay-run=jan", "--expect-count=1", "--expect-total=5").expectExit(5);
+        runDryRun(text.replace("Ann Exam", "\"Ann Example\""), "--pay-run=jan", "--expect-count=1")
+                .expectExit(0);
+    }
+
+    @Test
+    void refusesFileCutAtAnyCharacterInsideRow() throws IOException {
+        String firstRows = HEADER + ",Department\nw1,5,USD,011000015,123,Ann,Sales\n";
+        String lastRow = "w2,60.25,USD,011000015,124,\"Ray, Bo\",Sales";
+        for (int length = 1; length <= lastRow.length(); length++) {
+            runDryRun(firstRows + lastRow.substring(0, length), "--pay-run=jan").expectExit(5);
+        }
     }
 
     @Test
@@ -394,10 +434,12 @@ class PayrollFileTest {
             })
     void refusesAmountThatCommaHasSplit(String headers, String firstCells, String secondCells, String expectedCause)
             throws IOException {
-        assertRefusal(
-                "%s%s\nw1,USD,011000015,123,A,%s\nw2,USD,011000015,124,B,%s\n"
-                        .formatted(PAYEE_HEADERS, headers, firstCells, secondCells),
-                expectedCause);
+        String text = "%s%s\nw1,USD,011000015,123,A,%s\nw2,USD,011000015,124,B,%s\n"
+                .formatted(PAYEE_HEADERS, headers, firstCells, secondCells);
+        assertThat(runDryRun(text, "--pay-run=jan", "--ignore-column=hours", "--ignore-column=note")
+                        .expectExit(5)
+                        .errorOutput())
+                .contains(expectedCause);
     }
 
     @Test
@@ -405,7 +447,8 @@ class PayrollFileTest {
         runDryRun(
                         "," + PAYEE_HEADERS
                                 + "amount,hours,\n0,w1,USD,011000015,123,A,1500,40,\n1,w2,USD,011000015,124,B,900,24\n",
-                        "--pay-run=jan")
+                        "--pay-run=jan",
+                        "--ignore-column=hours")
                 .expectExit(0);
     }
 
@@ -441,18 +484,20 @@ class PayrollFileTest {
     })
     void refusesLastAmountThatMayBeCut(String currency, String amounts, int expectedExitCode) throws IOException {
         String text = createAmountFile(currency, amounts.split(" "));
-        runDryRun(text, "--pay-run=jan").expectExit(expectedExitCode);
+        runDryRun(text, "--pay-run=jan", "--expect-count=" + amounts.split(" ").length)
+                .expectExit(expectedExitCode);
         runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
     }
 
+    /** Without a control total, such a file equals a whole one. The setting require_control_total demands one. */
     @Test
-    @ExpectedToFail(
-            value = "Without a control total, a file that is cut between two rows equals a whole file",
-            withExceptions = AssertionError.class)
-    void refusesFileThatIsCutBetweenRows() throws IOException {
+    void refusesFileThatIsCutBetweenRowsByEachControlTotal() throws IOException {
         String text = createAmountFile("USD", "2150.75", "1840.00", "987.65");
-        runDryRun(text.substring(0, text.lastIndexOf('\n') + 1), "--pay-run=jan")
-                .expectExit(5);
+        String cutText = text.substring(0, text.lastIndexOf('\n') + 1);
+        runDryRun(cutText, "--pay-run=jan", "--expect-count=3").expectExit(5);
+        runDryRun(cutText, "--pay-run=jan", "--expect-total=4978.40").expectExit(5);
+        runDryRun(text + "\n", "--pay-run=jan", "--expect-count=3", "--expect-total=4978.40")
+                .expectExit(0);
     }
 
     @ParameterizedTest
@@ -462,7 +507,7 @@ class PayrollFileTest {
         String text =
                 "account_id,amount,currency,routing_number,holder_name,account_number\nw1,5,USD,011000015,A,771203948\nw2,6,%s,%s,B,%s"
                         .formatted(currency, routingNumber, accountNumber);
-        runDryRun(text, "--pay-run=jan").expectExit(expectedExitCode);
+        runDryRun(text, "--pay-run=jan", "--expect-count=2").expectExit(expectedExitCode);
         runDryRun(text + "\n", "--pay-run=jan").expectExit(0);
     }
 
@@ -529,117 +574,84 @@ class PayrollFileTest {
 
     @ParameterizedTest
     @CsvSource({
-        "Amount (¢),5",
-        "Amount %,5",
-        "Net (cents),5",
-        "amount_minor,5",
-        "Amount (€),5",
-        "ADP Net Pay,0",
-        "Net Pay (ADP),0",
-        "ATS Net Pay,0",
-        "ACME PTE LTD NET PAY,0",
-        "Netto mtl,0",
-        "Grd Total,0",
-        "MRO Net Pay,0",
-        "Net (GRD),5",
-        "Net MRO,5",
-        "Net (BGN),5",
-        "HRK Net,5",
-        "net_pay_sll,5",
-        "Net DEM,5",
-        "Net (STD) per month,5",
-        "Net EUR,5",
-        "Amount ($),0",
-        "net_pay_eur,5",
-        "Net pay in euros,5",
-        "amountcents,5",
-        "Amount (p),5",
-        "Net pay for all jobs,0",
-        "NET PAY USD,0"
+        "Amount (¢),USD",
+        "Amount %,USD",
+        "Net (cents),USD",
+        "amount_minor,USD",
+        "amountcents,USD",
+        "Amount (p),GBP",
+        "Net ('000),USD",
+        "Betrag in Rappen,CHF",
+        "Net (quetzales),USD",
+        "Net quetzales,USD",
+        "金額(千円),JPY",
+        "Amount (€),USD",
+        "Amount (€),SEK",
+        "Amount ($),CHF",
+        "Amount (£),PLN",
+        "Amount (₨),EUR",
+        "Amount (﷼),EUR",
+        "Net (GRD),USD",
+        "Net MRO,USD",
+        "mro net,MRU",
+        "Net (BGN),EUR",
+        "net_pay_sll,SLE",
+        "net_pay_eur,USD",
+        "Net pay in euros,USD",
+        "Net (Canadian dollars),USD",
+        "Net (лв.),EUR",
+        "СУМА В ЛВ,EUR",
+        "Net Rs.,USD",
+        "Netto (zł),EUR",
+        "Netto [kr],EUR",
+        "Net (R$),USD",
+        "Net (US$),CAD",
+        "Net (S$),USD"
     })
-    void checksUnitInAmountHeader(String header, int expectedExitCode) throws IOException {
-        runDryRun(
-                        PAYEE_HEADERS + header + "\nw1,USD,011000015,123,A,1840\n",
-                        "--pay-run=jan",
-                        "--column=amount=" + header)
-                .expectExit(expectedExitCode);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"€,SEK,5", "$,CHF,5", "£,PLN,5", "$,CLP,0", "₱,PHP,0", "￥,JPY,0"})
-    void checksSymbolInAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
-        runDryRun(
-                        PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),
-                        "--pay-run=jan")
-                .expectExit(expectedExitCode);
+    void refusesOtherUnitInAmountHeader(String header, String currency) throws IOException {
+        assertThat(runWithAmountHeader(header, currency).expectExit(5).errorOutput())
+                .contains("may name another unit than the " + currency + " of row 2");
     }
 
     @ParameterizedTest
     @CsvSource({
-        "₨,EUR,5",
-        "₨,PKR,0",
-        "₨,INR,0",
-        "₨,NPR,0",
-        "﷼,EUR,5",
-        "﷼,SAR,0",
-        "BGN,EUR,5",
-        "SLL,SLE,5",
-        "SLE,SLE,0",
-        "mro net,MRU,5",
-        "mru net,MRU,0"
+        "Amount ($),USD",
+        "NET PAY USD,USD",
+        "netPayUsd,USD",
+        "EARNINGS$,USD",
+        "Net (US$),USD",
+        "Net (US dollars),USD",
+        "Net pay in euros,EUR",
+        "Net (sterling),GBP",
+        "Amount ($),CLP",
+        "Amount (₱),PHP",
+        "Amount (￥),JPY",
+        "Amount (₨),PKR",
+        "Net (Rs.),INR",
+        "Amount (SLE),SLE",
+        "Netto (zł),PLN",
+        "Netto [kr],DKK",
+        "Net (R$),BRL",
+        "Net (S$),SGD",
+        "Take-home pay,USD"
     })
-    void checksSymbolInMappedAmountHeader(String symbol, String currency, int expectedExitCode) throws IOException {
-        runDryRun(
-                        PAYEE_HEADERS + "Amount (%s)\nw1,%s,TESTBICX,123,A,1840\n".formatted(symbol, currency),
-                        "--pay-run=jan",
-                        "--column=amount=Amount (%s)".formatted(symbol))
-                .expectExit(expectedExitCode);
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "Net (лв.),EUR,5",
-        "СУМА В ЛВ,EUR,5",
-        "Net (Rs),USD,5",
-        "Net Rs.,USD,5",
-        "Net (Rs),INR,0",
-        "Net (Rs.),PKR,0",
-        "Netto (zł),EUR,5",
-        "Netto (zł),PLN,0",
-        "Netto [kr],EUR,5",
-        "Netto [kr],DKK,0",
-        "Net (R$),USD,5",
-        "Net (R$),BRL,0",
-        "Net (US$),CAD,5",
-        "Net (US$),USD,0",
-        "Net (U.S$),USD,0",
-        "Net (S$),USD,5",
-        "Net (S$),SGD,0",
-        "Net (лв./€),EUR,0",
-        "EARNINGS$,USD,0",
-        "Net (FT),USD,0",
-        "Ft Worth Net,USD,0",
-        "RM Net Pay,GBP,0",
-        "Net for 40 hrs,USD,0",
-        "Выплата за рубежом,USD,0"
-    })
-    void checksAbbreviationInAmountHeader(String header, String currency, int expectedExitCode) throws IOException {
-        runWithAmountHeader(header, currency).expectExit(expectedExitCode);
+    void acceptsOwnCurrencyInAmountHeader(String header, String currency) throws IOException {
+        runWithAmountHeader(header, currency).expectExit(0);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the listed names and abbreviations of currencies are recognized",
-            withExceptions = AssertionError.class)
-    void refusesUnlistedCurrencyNameInAmountHeader() throws IOException {
-        runWithAmountHeader("Net (quetzales)", "USD").expectExit(5);
+    void ignoresOnlyNamedWordOfAmountHeader() throws IOException {
+        assertThat(runWithAmountHeader("Palkka EUR", "EUR").expectExit(5).errorOutput())
+                .contains("pass --ignore-amount-word palkka. ");
+        runWithAmountHeader("Palkka EUR", "EUR", "--ignore-amount-word=Palkka").expectExit(0);
+        runWithAmountHeader("Palkka EUR", "USD", "--ignore-amount-word=Palkka").expectExit(5);
     }
 
-    private CommandRun runWithAmountHeader(String header, String currency) throws IOException {
+    private CommandRun runWithAmountHeader(String header, String currency, String... options) throws IOException {
         return runDryRun(
-                PAYEE_HEADERS + "%s\nw1,%s,TESTBICX,123,A,1840\n".formatted(header, currency),
-                "--pay-run=jan",
-                "--column=amount=" + header);
+                PAYEE_HEADERS + "%s\nw1,%s,TESTUS33,123,A,1840\n".formatted(header, currency),
+                Stream.concat(Stream.of("--pay-run=jan", "--column=amount=" + header), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     @Test
@@ -649,7 +661,7 @@ class PayrollFileTest {
 
     @Test
     void refusesHoldInFirstColumnWithoutHeader() throws IOException {
-        assertRefusal("," + HEADER + "\nHOLD,w1,5,USD,011000015,123,A\n", "the column without a header");
+        assertRefusal("," + HEADER + "\nHOLD,w1,5,USD,011000015,123,A\n", "column 1, which has no header");
     }
 
     /** Returns a file whose last column is the amount, without a final line break. */

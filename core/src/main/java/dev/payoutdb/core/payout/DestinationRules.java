@@ -6,17 +6,12 @@ import dev.payoutdb.core.proto.Destination;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.validator.routines.IBANValidator;
-import org.apache.commons.validator.routines.checkdigit.ABANumberCheckDigit;
 
-/**
- * Refuses destinations that are certainly wrong. It checks the formats that identify themselves, IBANs and US routing numbers,
- * and accepts any other country's.
- */
+/** Refuses destinations that are certainly wrong: text that is no bank number, and numbers that {@link BankNumbers} refuses. */
 public final class DestinationRules {
-    private static final String ROUTING_FIELD = "destination.routing_number";
-    private static final String ACCOUNT_FIELD = "destination.account_number";
+    static final String ROUTING_FIELD = "destination.routing_number";
+    static final String ACCOUNT_FIELD = "destination.account_number";
     private static final String HOLDER_FIELD = "destination.holder_name";
-    private static final int ABA_LENGTH = 9;
 
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final CharMatcher ALPHANUMERICS = DIGITS.or(CharMatcher.inRange('A', 'Z'))
@@ -29,7 +24,6 @@ public final class DestinationRules {
 
     private static final String DAY = "(0?[1-9]|[12]\\d|3[01])";
     private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}";
-    private static final int SORT_CODE_LENGTH = 6;
 
     /** Only an IBAN has a group of letters among its digits. An account number without a digit is an address with an at sign. */
     private static final Pattern ACCOUNT_TEXT =
@@ -77,24 +71,10 @@ public final class DestinationRules {
         if (CharMatcher.is('0').matchesAllOf(ALPHANUMERICS.retainFrom(accountNumber))) {
             throw new InvalidPayoutException(ACCOUNT_FIELD, "has only zeros");
         }
-        if (hasIbanPrefix(accountNumber)) {
-            if (!IBANValidator.getInstance().isValid(Ascii.toUpperCase(ALPHANUMERICS.retainFrom(accountNumber)))) {
-                throw new InvalidPayoutException(ACCOUNT_FIELD, "is an IBAN with wrong check digits or a wrong length");
-            }
-        } else if (currency.equals("USD") && isInvalidAbaNumber(routingNumber)) {
-            throw new InvalidPayoutException(
-                    ROUTING_FIELD,
-                    "is not a US routing number, which has 9 digits and ends in a check digit"
-                            + (isAbaNumber(accountNumber)
-                                    ? ". account_number is one, so the two may be swapped."
-                                    : ""));
-        } else if (currency.equals("GBP")
-                && routingNumber.length() < SORT_CODE_LENGTH
-                && DIGITS.matchesAllOf(routingNumber)) {
-            throw new InvalidPayoutException(
-                    ROUTING_FIELD,
-                    "is shorter than a sort code, as when a spreadsheet has dropped its zeros or converted it to a date's serial number");
+        if (!routingNumber.isEmpty() && CharMatcher.is('0').matchesAllOf(routingNumber)) {
+            throw new InvalidPayoutException(ROUTING_FIELD, "has only zeros");
         }
+        BankNumbers.validate(routingNumber, accountNumber, currency);
         NewPayoutRules.validateDecoding(HOLDER_FIELD, destination.getHolderName());
         if (destination.getHolderName().isBlank()) {
             throw new InvalidPayoutException(HOLDER_FIELD, "has only spaces");
@@ -133,21 +113,5 @@ public final class DestinationRules {
         if (!DIGITS.matchesAllOf(number) && text.matcher(number.strip()).matches()) {
             throw new InvalidPayoutException(field, "is a placeholder or a description. Give only the whole number.");
         }
-    }
-
-    /** Dollars also go to other countries. Their numeric bank codes are shorter, except Canada's, which start with 00. */
-    private static boolean isInvalidAbaNumber(String routingNumber) {
-        String digits = CharMatcher.anyOf(" -").removeFrom(routingNumber);
-        if (!DIGITS.matchesAllOf(digits)) {
-            return false;
-        }
-        return digits.length() == ABA_LENGTH
-                ? !digits.startsWith("00") && !isAbaNumber(digits)
-                : digits.length() >= ABA_LENGTH - 1 && digits.length() == routingNumber.length();
-    }
-
-    /** Returns whether {@code number} is a US routing number with a correct check digit. */
-    public static boolean isAbaNumber(String number) {
-        return number.length() == ABA_LENGTH && ABANumberCheckDigit.ABAN_CHECK_DIGIT.isValid(number);
     }
 }
