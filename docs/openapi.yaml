@@ -397,6 +397,84 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ChangePage'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/pay-files:
+    post:
+      operationId: createPayFile
+      tags: [pay-runs]
+      summary: Declare a payroll file
+      description: >-
+        A file is checked as a whole before any row is paid. Declare it, upload its rows, seal it, and then submit the same rows as
+        payouts. None of the first three steps pays anybody. A file that is not admitted expires after 24 hours. If a later step gets
+        404, as after a restore, declare the file again. Declaring and sealing an admitted file again is safe.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayFileRequest'}}}
+      responses:
+        '201':
+          description: The new file.
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayFile'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-files/{pay_file_id}/rows:
+    post:
+      operationId: addPayFileRows
+      tags: [pay-runs]
+      summary: Upload rows of a file
+      description: >-
+        Requests may be concurrent and in any order. Repeat a request only unchanged. An invalid row fails the whole request with 400,
+        and `field` names it, as in `payouts[7].currency`. After the first seal, new rows get 409.
+      parameters:
+        - $ref: '#/components/parameters/PayFileId'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayFileRows'}}}
+      responses:
+        '200':
+          description: The file afterwards.
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayFile'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-files/{pay_file_id}/seal:
+    post:
+      operationId: sealPayFile
+      tags: [pay-runs]
+      summary: Admit or refuse a whole file
+      description: >-
+        Compares every row with the file's other rows and with all admitted files. Findings give 409 `precondition_failed` with
+        `pay_file_id`, `finding_count` and, if all of them can be confirmed, `confirmation`. A 409 without `finding_count` has another
+        cause, which `field` names: `row_count`, `control_total`, or `corrects` if that run's cancellation is incomplete.
+        A refused file can be sealed again.
+      parameters:
+        - $ref: '#/components/parameters/PayFileId'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PayFileSeal'}}}
+      responses:
+        '200':
+          description: The file is `admitted`, or has `passed` a dry run.
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayFile'}}}
+        '202':
+          description: The file is `comparing`. Send the same request again at once.
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayFile'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-files/{pay_file_id}/findings:
+    get:
+      operationId: listPayFileFindings
+      tags: [pay-runs]
+      summary: List the findings of a file's last seal
+      description: >-
+        They are in the order of the rows. A row has at most one finding of each kind.
+      parameters:
+        - $ref: '#/components/parameters/PayFileId'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+      responses:
+        '200':
+          description: One page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/FindingPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/pay-runs/{pay_run_id}:
     get:
       operationId: getPayRun
@@ -1244,6 +1322,7 @@ components:
     LedgerId: {name: id, in: path, required: true, schema: {type: string}, example: s7-e3}
     ShardFilter: {name: shard, in: query, schema: {type: integer, minimum: 0}}
     PayRunId: {name: pay_run_id, in: path, required: true, schema: {$ref: '#/components/schemas/PayRunId'}}
+    PayFileId: {name: pay_file_id, in: path, required: true, schema: {type: string}}
     PayRunFilter: {name: pay_run_id, in: query, schema: {$ref: '#/components/schemas/PayRunId'}}
     OwedFilter: {name: owed, in: query, description: Only payouts with `owed`., schema: {type: boolean, default: false}}
     ConflictFilter:
@@ -1346,12 +1425,23 @@ components:
             The key's first submission decides it, and it is not compared in a replay. A replacement without one joins
             its original's pay run, unless that is cancelled. A replacement that names a cancelled run is refused.
           oneOf: [{$ref: '#/components/schemas/PayRunId'}, {type: 'null'}]
+        split:
+          description: >-
+            Tells apart the payouts of one account in one pay run, such as `net` and `savings`. It is not compared in a replay, and
+            the bank does not get it.
+          type: [string, 'null']
+          maxLength: 255
     PayoutBatch:
+      description: >-
+        The new payouts of each pay run that no admitted file has form a file of their own. If it has findings, each of them gets
+        409 `precondition_failed` with `pay_file_id`. So do that run's later new payouts, until a request with
+        `allow_repeated_wages` or a declared file is admitted.
       type: object
       additionalProperties: false
       required: [payouts]
       properties:
         payouts: {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/PayoutRequest'}}
+        allow_repeated_wages: {$ref: '#/components/schemas/AllowRepeatedWages'}
     AccountKeyLookup:
       type: object
       additionalProperties: false
@@ -1515,6 +1605,123 @@ components:
         payout_count: {$ref: '#/components/schemas/Count'}
         totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
 
+    AllowRepeatedWages:
+      description: States that the rows are new wages, even if they equal earlier ones. It waives only the finding `repeated_wage`.
+      type: boolean
+      default: false
+    Period:
+      description: The days that a run pays for. Both are inclusive.
+      type: object
+      additionalProperties: false
+      required: [start, end]
+      properties:
+        start: {type: string, format: date}
+        end: {type: string, format: date}
+    RunType: {type: string, enum: [regular, bonus, off_cycle]}
+    PayFileRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        pay_run_id: {$ref: '#/components/schemas/PayRunId', description: 'Without it, the rows are in no run, and are still compared.'}
+        period:
+          $ref: '#/components/schemas/Period'
+          description: A run keeps its first period and type, and a later file may not state others. A correction inherits them.
+        run_type: {$ref: '#/components/schemas/RunType', description: It needs `period`. The default is `regular`.}
+        corrects:
+          description: >-
+            The cancelled runs that this file corrects. It needs `pay_run_id`. A row with the account and the split of a row of
+            theirs becomes that row's replacement: submit it without `replaces`. Close each run once all rows are committed.
+          type: array
+          maxItems: 16
+          items: {$ref: '#/components/schemas/PayRunId'}
+        add_rows: {type: boolean, default: false, description: The file may add keys to a run that has some.}
+        allow_repeated_wages: {$ref: '#/components/schemas/AllowRepeatedWages'}
+        control_total:
+          description: >-
+            What the payroll system says the file has. The setting `require_control_total` refuses a file without it, with 400.
+          type: object
+          additionalProperties: false
+          minProperties: 1
+          properties:
+            row_count: {$ref: '#/components/schemas/Count'}
+            amounts:
+              description: The sum of each of the file's currencies.
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [currency, amount_minor]
+                properties:
+                  currency: {$ref: '#/components/schemas/Currency'}
+                  amount_minor: {type: integer, format: int64, minimum: 0}
+    PayFileRows:
+      type: object
+      additionalProperties: false
+      required: [first_row_index, payouts]
+      properties:
+        first_row_index: {type: integer, minimum: 0, description: 'The index in the file of the first item. A file has at most 10,000,000 rows.'}
+        payouts:
+          description: The run is that of the file, so `pay_run_id` is ignored.
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items: {$ref: '#/components/schemas/PayoutRequest'}
+    PayFileSeal:
+      type: object
+      additionalProperties: false
+      required: [row_count]
+      properties:
+        row_count: {type: integer, minimum: 1, description: The number of uploaded rows.}
+        confirmation:
+          description: >-
+            That of a refusal, also of a dry run or of another upload of the same file. It admits the file only if the rows and
+            the findings are unchanged.
+          type: string
+        dry_run: {type: boolean, default: false, description: 'Gives the same answer, and admits nothing.'}
+    PayFile:
+      type: object
+      required: [pay_file_id, pay_run_id, state, row_count, known_row_count, correction_count, finding_count]
+      properties:
+        pay_file_id: {type: string}
+        pay_run_id: {type: [string, 'null']}
+        state: {type: string, enum: [open, comparing, admitted, passed, refused]}
+        row_count: {$ref: '#/components/schemas/Count', description: The uploaded rows.}
+        known_row_count: {$ref: '#/components/schemas/Count', description: The rows that an earlier admitted file has too.}
+        correction_count: {$ref: '#/components/schemas/Count', description: The new rows that correct a row of a run in `corrects`.}
+        finding_count: {$ref: '#/components/schemas/Count', description: 'In an admitted file, the confirmed findings.'}
+    Finding:
+      type: object
+      required: [kind, row_index, idempotency_key, account_id, detail, earlier]
+      properties:
+        kind:
+          description: >-
+            `repeated_wage`: an earlier row pays this wage to this destination. `changed_run`: the key is new to a run that has
+            others. `respelled_key`: an earlier row has this destination and another spelling of this key. `cancelled_run`: an open
+            cancelled run has this destination, and the row does not correct it. `too_late`: the row corrects a wage that is paid or
+            may still be. Only `too_late` cannot be confirmed.
+          type: string
+          enum: [repeated_wage, changed_run, respelled_key, cancelled_run, too_late]
+        row_index: {$ref: '#/components/schemas/Count'}
+        idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
+        account_id: {$ref: '#/components/schemas/AccountId'}
+        detail: {type: string, description: A sentence that names the earlier row and its run.}
+        earlier:
+          description: The newest row that this one collides with. Null for `changed_run`.
+          type: [object, 'null']
+          required: [pay_run_id, idempotency_key, account_id, amount_minor, currency, same_file]
+          properties:
+            pay_run_id: {type: [string, 'null']}
+            idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
+            account_id: {$ref: '#/components/schemas/AccountId'}
+            amount_minor: {$ref: '#/components/schemas/AmountMinor'}
+            currency: {$ref: '#/components/schemas/Currency'}
+            same_file: {type: boolean}
+    FindingPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Finding'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
     PayRun:
       type: object
       required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
@@ -1526,6 +1733,13 @@ components:
         fully_paid:
           description: Every line is paid, itself or through a replacement in this run, and none has an open conflict.
           type: boolean
+        control_total:
+          description: With `none`, a file of the run had no control total, so `fully_paid` covers only the rows that it had.
+          type: string
+          enum: [none, verified]
+        period: {oneOf: [{$ref: '#/components/schemas/Period'}, {type: 'null'}]}
+        run_type: {oneOf: [{$ref: '#/components/schemas/RunType'}, {type: 'null'}]}
+        corrects: {type: array, items: {$ref: '#/components/schemas/PayRunId'}}
         payout_count: {$ref: '#/components/schemas/Count', description: Replacements included.}
         replacement_count: {$ref: '#/components/schemas/Count'}
         replaced_elsewhere_count: {$ref: '#/components/schemas/Count', description: Replaced outside this run.}
@@ -2171,5 +2385,8 @@ components:
         detail: {type: string}
         outcome: {type: string, enum: [not_committed, unknown], description: Present if a write failed.}
         field: {type: string, description: The field that is invalid or in conflict.}
+        pay_file_id: {type: string, description: The file whose findings caused the refusal.}
+        finding_count: {$ref: '#/components/schemas/Count'}
+        confirmation: {type: string, description: A seal with this digest admits the file despite these findings.}
         ledger_id: {type: string, description: 'With `token_lost`, the ledger of the forced failover.'}
         unavailable_shards: {type: array, items: {type: integer}}
