@@ -2140,7 +2140,8 @@ components:
             after_position: {$ref: '#/components/schemas/Position'}
         signed_off: {type: boolean}
         signed_off_by: {$ref: '#/components/schemas/OptionalAttribution', description: Null if automatic.}
-        sign_off_blockers: {type: array, items: {type: string}}
+        sign_off_blockers: {type: array, items: {type: string}, description: A sentence for each thing that must happen first.}
+        sign_off_blocker_codes: {type: array, items: {$ref: '#/components/schemas/Blocker'}, description: The code of each sentence.}
         awaits_resume:
           description: >-
             The sign-off has paused the outbox, so that an operator can repeat the lost cancellations, write-offs and
@@ -2369,6 +2370,14 @@ components:
         name: {type: string}
         role: {type: string, enum: [client, auditor, operator, backup]}
 
+    Blocker:
+      description: >-
+        Why a shard does not permit a request or a sign-off yet. Later releases may add codes. `restore_check_pending` and
+        `first_read_pending` end without an operator, but can outlast the bank's lag bound.
+      type: string
+      enum: [state_unavailable, gateway_fence_pending, reconciliation_pending, contradictions_open, receipt_keys_unknown,
+             restore_epoch_pending, restore_check_pending, first_read_pending, fence_confirmation_pending,
+             bank_list_unconfirmed, receipt_read_pending, claim_rebuild_pending, sign_off_pending, outbox_paused]
     Problem:
       description: RFC 9457 problem details. Branch on `code`.
       type: object
@@ -2389,4 +2398,5 @@ components:
         finding_count: {$ref: '#/components/schemas/Count'}
         confirmation: {type: string, description: A seal with this digest admits the file despite these findings.}
         ledger_id: {type: string, description: 'With `token_lost`, the ledger of the forced failover.'}
+        blocker: {$ref: '#/components/schemas/Blocker'}
         unavailable_shards: {type: array, items: {type: integer}}

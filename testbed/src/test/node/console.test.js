@@ -130,6 +130,7 @@ test('offers no sign-off for a blocked ledger, and explains its blockers', async
     const json = await (await route.fetch()).json();
     for (const ledger of json.data.filter(({ signed_off }) => !signed_off)) {
       ledger.sign_off_blockers = [isForced ? 'Settle with withhold_keys.' : 'Sources contradict each other.'];
+      ledger.sign_off_blocker_codes = [isForced ? 'receipt_keys_unknown' : 'contradictions_open'];
       if (isForced) ledger.forced = { fence_confirmed_by: null, withheld_accounts: [MARKUP_KEY] };
       ledger.contradiction_count = 1;
       ledger.contradictions = [{ idempotency_key: MARKUP_KEY, source: 'provider', explanation: 'Two receipts.' }];

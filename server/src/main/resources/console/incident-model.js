@@ -16,7 +16,7 @@ export const countPayouts = (totals, filter = {}) => sumBy(filterTotals(totals, 
 export const countOpenContradictions = (ledger) => ledger.contradiction_count - ledger.settled_contradiction_count;
 
 /** Returns whether the sign-off waits for an operator's statement about the keys of invalid receipts. */
-export const needsKeys = (ledger) => ledger.sign_off_blockers.some((blocker) => blocker.includes('withhold_keys'));
+export const needsKeys = (ledger) => ledger.sign_off_blocker_codes.includes('receipt_keys_unknown');
 
 export const getWithheldAccounts = (ledger) => ledger.forced?.withheld_accounts ?? [];
 

@@ -34,10 +34,12 @@ function* listBlockerSteps(incident) {
   const openLedgers = incident.ledgers.filter((ledger) => !ledger.signed_off);
   const unfenced = openLedgers.filter((ledger) => ledger.forced && !ledger.forced.fence_confirmed_by);
   if (unfenced.length > 0) {
-    const blockers = new Set(unfenced.flatMap((ledger) => ledger.sign_off_blockers));
+    const bankLists = unfenced.flatMap((ledger) =>
+      ledger.sign_off_blockers.filter((_, index) => ledger.sign_off_blocker_codes[index] === 'bank_list_unconfirmed'),
+    );
     const text = [
       'Stop the old gateways or revoke their bank credentials, and have the bank confirm that it holds no unprocessed request from them.',
-      ...[...blockers].filter((blocker) => blocker.includes('provider.retired')),
+      ...new Set(bankLists),
       'A false confirmation can cause a double payment.',
     ].join(' ');
     const action = createLedgerButton(unfenced, 'confirm-fence', 'Confirm fence', html('p', text));

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.client.model.PayoutRequest;
-import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.proto.Blocker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,11 +40,13 @@ class PayAfterRestartIT extends AbstractCommandTest {
                         () -> runCommand(arguments.toArray(String[]::new)), Thread::startVirtualThread))
                 .toList();
         // This refusal takes longer than the first attempt of each payroll.
-        assertThat(runCommand("payout", "absent").errorOutput()).contains(Ledger.POSSIBLE_RESTORE_CAUSE);
+        assertThat(runCommand("payout", "absent").errorOutput())
+                .contains(Blockers.describeBlocker(Blocker.RESTORE_CHECK_PENDING));
         setReceiptLagMs(0);
 
         for (CompletableFuture<CommandRun> run : runs) {
-            assertThat(run.join().expectExit(0).errorOutput()).contains("Waiting. " + Ledger.POSSIBLE_RESTORE_CAUSE);
+            assertThat(run.join().expectExit(0).errorOutput())
+                    .contains("Waiting. " + Blockers.describeBlocker(Blocker.RESTORE_CHECK_PENDING));
         }
     }
 

@@ -7,8 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.ApiJson;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
         // This refusal takes longer than the first attempt of the other command.
         assertThat(runCommand(ExitCodes.UNAVAILABLE, "pay", file, "--pay-run", "january", "--retry-timeout", "10")
                         .errorOutput())
-                .contains(Ledger.FIRST_READ_CAUSE);
+                .contains(Blockers.describeBlocker(Blocker.FIRST_READ_PENDING));
         return run;
     }
 
@@ -110,6 +111,7 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
 
         endFirstRead();
 
-        assertThat(run.join().expectExit(0).errorOutput()).contains("Waiting. " + Ledger.FIRST_READ_CAUSE);
+        assertThat(run.join().expectExit(0).errorOutput())
+                .contains("Waiting. " + Blockers.describeBlocker(Blocker.FIRST_READ_PENDING));
     }
 }

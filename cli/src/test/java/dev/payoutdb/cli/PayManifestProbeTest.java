@@ -3,7 +3,8 @@ package dev.payoutdb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.proto.Blocker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,11 +29,11 @@ class PayManifestProbeTest {
                     requestPaths.add(exchange.getRequestURI().getPath());
                     // The replies after the second are final, and end the command.
                     int status = requestPaths.size() <= 2 ? 503 : 403;
-                    byte[] body = "{\"status\": %d, \"code\": \"%s\", \"detail\": \"%s\"}"
+                    byte[] body = "{\"status\": %d, \"code\": \"%s\", \"detail\": \"Any text\", \"blocker\": \"%s\"}"
                             .formatted(
                                     status,
                                     status == 503 ? "shard_unavailable" : "forbidden",
-                                    requestPaths.size() == 2 ? Ledger.FIRST_READ_CAUSE : "Another cause")
+                                    requestPaths.size() == 2 ? "first_read_pending" : "state_unavailable")
                             .getBytes(StandardCharsets.UTF_8);
                     try (exchange) {
                         exchange.getResponseHeaders()
@@ -52,7 +53,7 @@ class PayManifestProbeTest {
                     "--url=http://127.0.0.1:" + router.getAddress().getPort(),
                     "--token-file=" + Files.writeString(directory.resolve("token"), "secret"));
 
-            assertThat(run.errorOutput()).contains("Waiting. " + Ledger.FIRST_READ_CAUSE);
+            assertThat(run.errorOutput()).contains("Waiting. " + Blockers.describeBlocker(Blocker.FIRST_READ_PENDING));
             assertThat(requestPaths.subList(0, 3)).allMatch(requestPath -> requestPath.startsWith("/v1/pay-runs/"));
         } finally {
             router.stop(0);

@@ -4,7 +4,8 @@ import com.google.common.collect.Comparators;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Problem;
-import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.proto.Blocker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ final class ReceiptLogWait {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(30);
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    private static final List<String> CAUSES = List.of(Ledger.POSSIBLE_RESTORE_CAUSE, Ledger.FIRST_READ_CAUSE);
+    private static final List<Blocker> BLOCKERS = List.of(Blocker.RESTORE_CHECK_PENDING, Blocker.FIRST_READ_PENDING);
 
     private final Terminal terminal;
     private final long deadlineNanos;
@@ -28,14 +29,14 @@ final class ReceiptLogWait {
 
     /** Returns whether {@code error} has that cause, and so does not count toward the retry timeout. */
     boolean extendsTimeout(Problem error) {
-        Optional<String> cause = CAUSES.stream()
-                .filter(text -> error.detail() != null && error.detail().contains(text))
+        Optional<Blocker> cause = BLOCKERS.stream()
+                .filter(blocker -> blocker.name().equalsIgnoreCase(error.blocker()))
                 .findFirst();
         if (cause.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
             return false;
         }
         if (!hasPrintedNote.getAndSet(true)) {
-            terminal.printNote("Waiting. " + cause.get());
+            terminal.printNote("Waiting. " + Blockers.describeBlocker(cause.get()));
         }
         return true;
     }

@@ -23,6 +23,7 @@ public record GapLedger(
         boolean signedOff,
         @Nullable Attribution signedOffBy,
         List<String> signOffBlockers,
+        List<String> signOffBlockerCodes,
         boolean awaitsResume,
         @Nullable Instant promotedAt,
         @Nullable Instant reconciledAt,

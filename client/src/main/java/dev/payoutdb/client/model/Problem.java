@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param status the HTTP status, or 0 if there was no usable reply
  * @param code the API's code, or {@code connection_failed}, {@code tls_failed}, {@code invalid_reply} or {@code interrupted}
  * @param outcome null for a read
+ * @param blocker why the shard does not permit the request yet, such as {@code first_read_pending}
  */
 public record Problem(
         int status,
@@ -17,8 +18,20 @@ public record Problem(
         String detail,
         @Nullable Outcome outcome,
         @Nullable String field,
-        @Nullable String ledgerId)
+        @Nullable String ledgerId,
+        @Nullable String blocker)
         implements Serializable {
+    /** Creates a problem that no shard's state has caused. */
+    public Problem(
+            int status,
+            String code,
+            String detail,
+            @Nullable Outcome outcome,
+            @Nullable String field,
+            @Nullable String ledgerId) {
+        this(status, code, detail, outcome, field, ledgerId, null);
+    }
+
     /** Returns whether the same request may succeed later. */
     @JsonIgnore
     public boolean isTransient() {
@@ -37,6 +50,6 @@ public record Problem(
     }
 
     public Problem withOutcome(@Nullable Outcome newOutcome) {
-        return new Problem(status, code, detail, newOutcome, field, ledgerId);
+        return new Problem(status, code, detail, newOutcome, field, ledgerId, blocker);
     }
 }

@@ -44,6 +44,7 @@ import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
@@ -488,6 +489,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setDelayedPayoutCount(outbox.countDelayedPayouts())
                 .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
                 .setPauseAgeMs(context.stateMachine().getPauseAgeMs());
+        state.findBlocker(ShardOperation.WRITE_NEW_KEY).ifPresent(status::setWriteBlocker);
         findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);
         quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));
         context.getProcessNames(ProcessKind.GATEWAY)
@@ -503,9 +505,9 @@ final class Primary implements NodeRole, WitnessRetention {
             return Optional.of(WriteRefusal.WITNESSES_FULL);
         } else if (!isCommitting()) {
             return Optional.of(WriteRefusal.COMMITS_STALLED);
-        } else if (!state.areClaimsComplete()) {
+        } else if (!state.permits(ShardOperation.TRUST_ROWS)) {
             return Optional.of(WriteRefusal.HISTORY_INCOMPLETE);
-        } else if (state.getLedgers().awaitsRestoreCheck()) {
+        } else if (!state.permits(ShardOperation.WRITE_NEW_KEY)) {
             return Optional.of(WriteRefusal.RESTORE_CHECK_PENDING);
         }
         return commitLog.isOverloaded() ? Optional.of(WriteRefusal.PRIMARY_OVERLOADED) : Optional.empty();

@@ -1,8 +1,9 @@
 package dev.payoutdb.server.node;
 
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Severity;
-import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.util.Locale;
 
 /** Why a primary takes no writes. Routers give the cause to the clients whose writes fail, and to operators. */
@@ -20,7 +21,8 @@ enum WriteRefusal {
             "New payouts are refused until the bank's receipts are read and the key claims are rebuilt.",
             "See what the incident waits for: payoutdb ledger list --open"),
     RESTORE_CHECK_PENDING(
-            "New payouts are refused until old disks are ruled out. " + Ledger.POSSIBLE_RESTORE_CAUSE,
+            "New payouts are refused until old disks are ruled out. "
+                    + Blockers.describeBlocker(Blocker.RESTORE_CHECK_PENDING),
             "Wait, and check that a gateway reaches the bank."),
     PRIMARY_OVERLOADED(
             "New payouts are refused, because the primary has too many writes in progress.",

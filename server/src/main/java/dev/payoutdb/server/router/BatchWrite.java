@@ -157,7 +157,7 @@ final class BatchWrite {
     }
 
     private Result<WrittenPayout> createOutageRefusal(PendingWrite write, int shard) {
-        return createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, dispatcher.outages.describeOutage(shard));
+        return createShardRefusal(write, shard, dispatcher.outages.describeOutage(shard));
     }
 
     private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
@@ -315,8 +315,7 @@ final class BatchWrite {
         for (PendingWrite write : admitted) {
             if (!write.finished) {
                 int shard = write.needsClaim() ? write.claimShard : write.accountShard;
-                finishWrite(
-                        write, createRefusal(write, ErrorCode.SHARD_UNAVAILABLE, dispatcher.describeTimeout(shard)));
+                finishWrite(write, createShardRefusal(write, shard, dispatcher.describeTimeout(shard)));
             }
         }
     }
@@ -324,6 +323,12 @@ final class BatchWrite {
     private Result<WrittenPayout> createRefusal(PendingWrite write, ErrorCode code, String message) {
         return new Result.Failure<>(
                 RouterError.createRefusal(code, message, write.sendCount > 0, environment.random()));
+    }
+
+    private Result<WrittenPayout> createShardRefusal(PendingWrite write, int shard, String message) {
+        return new Result.Failure<>(RouterError.createRefusal(
+                        ErrorCode.SHARD_UNAVAILABLE, message, write.sendCount > 0, environment.random())
+                .withBlocker(dispatcher.getWriteBlocker(shard)));
     }
 
     private static RouterError createConflict(String field) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PrimaryStatus;
@@ -357,6 +358,14 @@ final class NodeDirectory {
     @Nullable
     NodeState findPrimary(int shard) {
         return shards.get(shard).primary;
+    }
+
+    /** Returns why the state of {@code shard} permits no new key, by its primary's last status. */
+    Blocker getWriteBlocker(int shard) {
+        NodeState primary = findServingPrimary(shard);
+        return primary == null
+                ? Blocker.NO_BLOCKER
+                : primary.getStatus().getPrimaryStatus().getWriteBlocker();
     }
 
     /** Returns a sentence on why {@code shard} takes no writes, if the last statuses show a cause. */

@@ -2,6 +2,8 @@ package dev.payoutdb.server.router;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadReply;
@@ -11,7 +13,6 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Counter;
@@ -269,8 +270,9 @@ final class ReadDispatcher {
             case TOKEN_LOST -> failRead(read, RouterError.createTokenLost(read.shard, result.getLedgerEpoch()));
             case TOKEN_INVALID -> failRead(read, RouterError.createInvalidToken(read.shard));
             case TOKEN_NOT_REACHED, TOO_STALE, OVERLOADED, UNAVAILABLE, UNRECOGNIZED -> {
-                read.recoveryUnfinished |= result.getRecoveryUnfinished();
-                read.restorePossible |= result.getRestorePossible();
+                if (result.getBlocker() != Blocker.NO_BLOCKER && result.getBlocker() != Blocker.STATE_UNAVAILABLE) {
+                    read.blocker = result.getBlocker();
+                }
                 read.recordRefusal(result.getStatus(), nowMs - batch.sentAtMs);
                 routeRead(read, nowMs);
             }
@@ -335,15 +337,16 @@ final class ReadDispatcher {
     }
 
     private RouterError createRefusal(ShardRead read) {
-        if (!read.restorePossible && !read.recoveryUnfinished) {
+        if (read.blocker == Blocker.NO_BLOCKER) {
             return RouterError.createReadRefusal(read.shard, read.lastRefusal, environment.random());
         }
-        String message = read.restorePossible
+        String message = read.blocker == Blocker.RESTORE_CHECK_PENDING
                 ? "Shard %d cannot tell yet that this does not exist. %s"
-                        .formatted(read.shard, Ledger.POSSIBLE_RESTORE_CAUSE)
+                        .formatted(read.shard, Blockers.describeBlocker(read.blocker))
                 : "After a restore or a forced failover, shard %d cannot tell yet which payouts were sent. See what it waits for: payoutdb ledger list --open"
                         .formatted(read.shard);
-        return RouterError.createRefusal(ErrorCode.SHARD_UNAVAILABLE, message, false, environment.random());
+        return RouterError.createRefusal(ErrorCode.SHARD_UNAVAILABLE, message, false, environment.random())
+                .withBlocker(read.blocker);
     }
 
     private void refuseRead(ShardRead read) {

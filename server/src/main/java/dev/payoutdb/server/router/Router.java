@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
@@ -40,7 +41,8 @@ public final class Router {
             false,
             1_000,
             "",
-            ""));
+            "",
+            Blocker.NO_BLOCKER));
 
     private final Environment environment;
     private final NodeDirectory directory;

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ReadResult;
 import java.util.random.RandomGenerator;
 
@@ -11,19 +12,32 @@ import java.util.random.RandomGenerator;
  * @param retryAfterMs the jittered delay before a retry; positive for refusals, and 0 where a retry cannot help
  * @param field the request field at fault, or empty
  * @param ledgerId for {@link ErrorCode#TOKEN_LOST}, the ledger of the forced failover; otherwise empty
+ * @param blocker why the shard's state does not permit the request, if that is the cause
  */
 public record RouterError(
-        ErrorCode code, String message, boolean outcomeUnknown, long retryAfterMs, String field, String ledgerId) {
+        ErrorCode code,
+        String message,
+        boolean outcomeUnknown,
+        long retryAfterMs,
+        String field,
+        String ledgerId,
+        Blocker blocker) {
     private static final long MIN_RETRY_AFTER_MS = 1_000;
     private static final long MAX_RETRY_AFTER_MS = 3_000;
 
     static RouterError create(ErrorCode code, String message, String field) {
-        return new RouterError(code, message, false, 0, field, "");
+        return new RouterError(code, message, false, 0, field, "", Blocker.NO_BLOCKER);
     }
 
     static RouterError createRefusal(ErrorCode code, String message, boolean outcomeUnknown, RandomGenerator random) {
         return new RouterError(
-                code, message, outcomeUnknown, random.nextLong(MIN_RETRY_AFTER_MS, MAX_RETRY_AFTER_MS), "", "");
+                code,
+                message,
+                outcomeUnknown,
+                random.nextLong(MIN_RETRY_AFTER_MS, MAX_RETRY_AFTER_MS),
+                "",
+                "",
+                Blocker.NO_BLOCKER);
     }
 
     static RouterError createReadRefusal(int shard, ReadResult.Status status, RandomGenerator random) {
@@ -53,14 +67,18 @@ public record RouterError(
     }
 
     RouterError withUnknownOutcome() {
-        return new RouterError(code, message, true, retryAfterMs, field, ledgerId);
+        return new RouterError(code, message, true, retryAfterMs, field, ledgerId, blocker);
+    }
+
+    RouterError withBlocker(Blocker newBlocker) {
+        return new RouterError(code, message, outcomeUnknown, retryAfterMs, field, ledgerId, newBlocker);
     }
 
     static RouterError createTokenLost(int shard, long ledgerEpoch) {
         String ledgerId = "s" + shard + "-e" + ledgerEpoch;
         String message = "A forced failover discarded a record that this session has seen. See gap ledger " + ledgerId
                 + ", and continue without the token.";
-        return new RouterError(ErrorCode.TOKEN_LOST, message, false, 0, "", ledgerId);
+        return new RouterError(ErrorCode.TOKEN_LOST, message, false, 0, "", ledgerId, Blocker.NO_BLOCKER);
     }
 
     static RouterError createInvalidToken(int shard) {

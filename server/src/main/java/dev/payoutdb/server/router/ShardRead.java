@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
@@ -49,10 +50,8 @@ final class ShardRead {
     int openAttemptCount;
 
     ReadResult.Status lastRefusal = ReadResult.Status.UNAVAILABLE;
-    /** A node lacks the row, and waits for the bank's receipt log. */
-    boolean restorePossible;
-    /** A node's rows may omit payments, because a restore or a forced failover has not read the bank's log. */
-    boolean recoveryUnfinished;
+    /** Why a node's rows, or their absence, prove nothing until the bank's log is read. */
+    Blocker blocker = Blocker.NO_BLOCKER;
     /** A follower refused because its state was too old. */
     boolean wasBehind;
     /** A follower waited for its log without success. The primary is next, unless a follower can answer at once. */

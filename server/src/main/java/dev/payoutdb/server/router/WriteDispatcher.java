@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
@@ -86,6 +87,10 @@ final class WriteDispatcher {
                 .map(refusal -> ". " + refusal)
                 .orElse(", or for an earlier payout of its account.");
         return "The write timed out while it waited for shard " + shard + cause + " Send the same request again.";
+    }
+
+    Blocker getWriteBlocker(int shard) {
+        return directory.getWriteBlocker(shard);
     }
 
     void releaseWrite(PendingWrite write) {

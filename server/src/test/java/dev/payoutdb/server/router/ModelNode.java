@@ -3,6 +3,7 @@ package dev.payoutdb.server.router;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ClaimReply;
 import dev.payoutdb.core.proto.ClaimRequest;
 import dev.payoutdb.core.proto.Envelope;
@@ -20,6 +21,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.reads.ReadHost;
 import dev.payoutdb.server.node.reads.ReadService;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.ArrayList;
@@ -232,13 +234,9 @@ final class ModelNode implements StateView, ReadHost {
     }
 
     @Override
-    public boolean isReadable() {
-        return readable;
-    }
-
-    @Override
-    public boolean areClaimsComplete() {
-        return claimsComplete;
+    public Optional<Blocker> findBlocker(ShardOperation operation) {
+        boolean isPermitted = operation == ShardOperation.READ_ROWS ? readable : claimsComplete;
+        return isPermitted ? Optional.empty() : Optional.of(Blocker.STATE_UNAVAILABLE);
     }
 
     @Override

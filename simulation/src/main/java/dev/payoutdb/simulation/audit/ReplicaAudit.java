@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.store.IndexEntry;
@@ -38,7 +39,7 @@ final class ReplicaAudit {
                 verify(
                         state.getApplied().getPosition() == history.getCommittedPosition()
                                 && history.isCommitted(state.getApplied())
-                                && state.isReadable(),
+                                && state.permits(ShardOperation.READ_ROWS),
                         "replica-behind",
                         "%s has stored applied=%s, and the log ends at position=%s",
                         node.getName(),

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -68,7 +69,7 @@ class ForcedFailoverTest extends ForcedScenario {
         assertThat(getNewestLedger().getKeys()).isEmpty();
         runUntil(
                 "the replica serves reads",
-                () -> westReplica.getNode().getState().isReadable());
+                () -> westReplica.getNode().getState().permits(ShardOperation.READ_ROWS));
         assertThat(westReplica.getNode().getState().getPayout(key).getBody()).isNotEmpty();
         setBankConnected(true);
         confirmAndSignOff();

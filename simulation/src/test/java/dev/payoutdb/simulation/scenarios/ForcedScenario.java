@@ -1,6 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -42,7 +43,7 @@ abstract class ForcedScenario extends Scenario {
                 "the primary is reconciled",
                 () -> cluster.getModel(0).getPromotedEpoch()
                                 == cluster.getModel(0).getEpoch()
-                        && cluster.getPrimary(0).getNode().getState().isReadable());
+                        && cluster.getPrimary(0).getNode().getState().permits(ShardOperation.READ_ROWS));
         assertError(tryRead(createSession(), key, ZERO_BUDGET), ErrorCode.SHARD_UNAVAILABLE);
         return cluster.getPrimary(0).getNode().getState().getPayout(key);
     }

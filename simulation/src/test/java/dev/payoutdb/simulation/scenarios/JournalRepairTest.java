@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
@@ -215,7 +216,8 @@ class JournalRepairTest extends Scenario {
         cluster.runFor(3_000);
 
         assertThat(countPath("node.chunk-repaired")).isEqualTo(1);
-        assertThat(standby.getNode().getState().isReadable()).isTrue();
+        assertThat(standby.getNode().getState().permits(ShardOperation.READ_ROWS))
+                .isTrue();
         assertThat(standby.getNode().getState().getPayout(key).getBody()).isNotEqualTo(ByteString.EMPTY);
     }
 

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.PayoutPage;
@@ -130,7 +131,8 @@ class ReadConsistencyTest extends Scenario {
         ShardState replicaState = westReplica.getNode().getState();
         runUntil(
                 "the replica has the payout and serves reads",
-                () -> replicaState.getApplied().getPosition() >= position && replicaState.isReadable());
+                () -> replicaState.getApplied().getPosition() >= position
+                        && replicaState.permits(ShardOperation.READ_ROWS));
         assertThat(replicaState.getPayout(key).getBody()).isNotEmpty();
     }
 

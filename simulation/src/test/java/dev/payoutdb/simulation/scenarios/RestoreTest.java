@@ -14,6 +14,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
@@ -302,7 +303,7 @@ class RestoreTest extends ForcedScenario {
         confirmAndSignOff();
         runUntil(
                 "the follower replaces its state",
-                () -> eastReplica.getNode().getState().isReadable()
+                () -> eastReplica.getNode().getState().permits(ShardOperation.READ_ROWS)
                         && eastReplica.getNode().getState().findPayout(lostKey) == null);
     }
 

@@ -20,6 +20,7 @@ import dev.payoutdb.core.proto.StoredUnexplainedReceipt;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.proto.UnexplainedReceiptListing;
 import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -63,7 +64,7 @@ public final class AdminListings {
 
     /** Returns the keys of the payouts that {@link #list} would now read for a listing of payouts or changes. */
     public List<String> listCandidateKeys(AdminRequest request) {
-        if (!state.isReadable()) {
+        if (!state.permits(ShardOperation.READ_ROWS)) {
             return List.of();
         }
         PayoutListing payouts = request.getListPayouts();
@@ -122,15 +123,11 @@ public final class AdminListings {
             reply.setResult(AdminResults.createLedgerNotFound(listing.getLedgerEpoch()));
             return;
         }
-        if (!state.isReadable()) {
-            reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
-            return;
-        }
-        if (!state.areClaimsComplete() && !ListingPlan.isNeededForRecovery(listing)) {
-            reply.setResult(AdminResults.create(
-                    Code.NOT_PRIMARY,
-                    "After a restore or a forced failover, the shard cannot tell yet which payouts were sent. "
-                            + state.findIncompleteHistoryCause().orElse("")));
+        Optional<AdminResult.Builder> refusal = AdminResults.findRefusal(state, ShardOperation.READ_ROWS)
+                .or(() -> AdminResults.findRefusal(state, ShardOperation.TRUST_ROWS)
+                        .filter(_ -> !ListingPlan.isNeededForRecovery(listing)));
+        if (refusal.isPresent()) {
+            reply.setResult(refusal.get());
             return;
         }
         long position = listing.getAfterPosition();
@@ -211,8 +208,9 @@ public final class AdminListings {
     }
 
     private void listChanges(ChangeListing listing, AdminReply.Builder reply) {
-        if (!state.isReadable()) {
-            reply.setResult(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling."));
+        Optional<AdminResult.Builder> refusal = AdminResults.findRefusal(state, ShardOperation.READ_ROWS);
+        if (refusal.isPresent()) {
+            reply.setResult(refusal.get());
             return;
         }
         long endIndex = ChangeIndex.getEndIndex(state.getApplied().getPosition());

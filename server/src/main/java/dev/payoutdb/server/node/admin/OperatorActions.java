@@ -128,7 +128,7 @@ public final class OperatorActions {
                         : ledger.getSignOffBlockers().isEmpty(),
                 ledger -> ledger.isSignedOff()
                         ? ""
-                        : "Sign-off is blocked. " + String.join(" ", ledger.getSignOffBlockers()));
+                        : "Sign-off is blocked. " + String.join(" ", ledger.describeSignOffBlockers()));
     }
 
     /** An action without effect is recorded too, unless the log has it with the same actor and reason. */

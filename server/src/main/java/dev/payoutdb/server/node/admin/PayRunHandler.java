@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.Scope;
@@ -77,18 +78,16 @@ public final class PayRunHandler {
 
     private Optional<AdminResult.Builder> findRefusal(PayRunRequest request) {
         boolean isAppend = request.hasUpdateManifest() || request.hasClose();
-        if (!state.isReadable() || (isAppend && !commitLog.acceptsWrites())) {
+        if (!state.permits(ShardOperation.READ_ROWS) || (isAppend && !commitLog.acceptsWrites())) {
             return Optional.of(AdminResults.create(Code.NOT_PRIMARY, "The shard is reconciling or overloaded."));
         }
         boolean isSum = request.hasReadTotals() || request.hasListKeysAfterPosition() || request.hasCountManifestKeys();
-        if (isAppend || (isSum && state.areClaimsComplete())) {
+        if (isAppend || (isSum && state.permits(ShardOperation.TRUST_ROWS))) {
             return Optional.empty();
         }
         // Each remaining answer relies on the absence of a batch, a payout or a key.
-        return PayoutActions.findCancellationRefusal(state)
-                .or(() -> state.findIncompleteHistoryCause()
-                        .filter(_ -> !request.hasCancel())
-                        .map(PayoutActions::createIncompleteHistoryRefusal));
+        return AdminResults.findRefusal(
+                state, request.hasCancel() ? ShardOperation.CANCEL : ShardOperation.PROVE_UNSENT);
     }
 
     private PayRunReply.Builder readTotals(String payRunId) {

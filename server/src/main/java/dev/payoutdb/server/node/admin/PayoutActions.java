@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ReplacementRules;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import java.util.List;
@@ -82,7 +83,7 @@ final class PayoutActions {
     }
 
     Supplier<AdminResult.Builder> beginCancellation(OperatorAction action) {
-        Optional<AdminResult.Builder> refusal = findCancellationRefusal(state);
+        Optional<AdminResult.Builder> refusal = AdminResults.findRefusal(state, ShardOperation.CANCEL);
         if (refusal.isPresent()) {
             return refusal::get;
         }
@@ -104,17 +105,6 @@ final class PayoutActions {
                     : AdminResults.create(
                             Code.NOT_PRIMARY, "The payout was stopped during the request. Send it again.");
         });
-    }
-
-    /** Returns the refusal of every cancellation while the log may lack a batch that was sent. */
-    static Optional<AdminResult.Builder> findCancellationRefusal(ShardState state) {
-        return state.findCancellationBlocker()
-                .map(cause ->
-                        createIncompleteHistoryRefusal(cause + " To cancel before it sends again, pause the outbox."));
-    }
-
-    static AdminResult.Builder createIncompleteHistoryRefusal(String cause) {
-        return AdminResults.create(Code.NOT_PRIMARY, "The shard cannot tell yet which payouts were sent. " + cause);
     }
 
     private static AdminResult.Builder createUnconfirmedResult(String effect) {
@@ -144,7 +134,7 @@ final class PayoutActions {
                     Code.NOT_PRIMARY, "The payout returned to the outbox during the request. Send it again.");
         }
         if (PayoutRules.isProvenUnsent(payout)) {
-            return findCancellationRefusal(state)
+            return AdminResults.findRefusal(state, ShardOperation.CANCEL)
                     .orElseGet(() -> createRefusal(
                             "The payout's account is withheld, because the bank may have paid a replacement."));
         }
@@ -192,11 +182,12 @@ final class PayoutActions {
             Function<StoredPayout, AdminResult.Builder> describeResult) {
         StoredPayout before = state.findPayout(idempotencyKey);
         // A write-off states that no replacement is paid, which an unsettled contradiction may still disprove.
-        Optional<String> cause = before == null && !state.isHistoryComplete()
-                ? state.findIncompleteHistoryCause()
-                : state.findCancellationBlocker().filter(_ -> action.hasWriteOffIdempotencyKey());
-        if (cause.isPresent()) {
-            return () -> createIncompleteHistoryRefusal(cause.get());
+        Optional<AdminResult.Builder> refusal = before == null && !state.permits(ShardOperation.PROVE_ABSENCE)
+                ? AdminResults.findRefusal(state, ShardOperation.PROVE_UNSENT)
+                : AdminResults.findRefusal(state, ShardOperation.CANCEL)
+                        .filter(_ -> action.hasWriteOffIdempotencyKey());
+        if (refusal.isPresent()) {
+            return refusal::get;
         }
         if (before == null) {
             return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key.");

@@ -18,6 +18,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.outbox.Puller.HeldPull;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
@@ -146,7 +147,7 @@ public final class Outbox implements StateListener {
     }
 
     private void servePulls() {
-        if (started && state.isOutboxOpen()) {
+        if (started && state.permits(ShardOperation.SEND)) {
             appendBatches();
         }
     }

@@ -22,6 +22,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
@@ -335,7 +336,7 @@ final class RefusalVerifier {
                 refusedSinceMs = Math.min(refusedSinceMs, nowMs);
             }
         });
-        if (roundRunning || !state.getLedgers().isHistoryComplete()) {
+        if (roundRunning || !state.permits(ShardOperation.PROVE_ABSENCE)) {
             return;
         }
         Map<String, List<Check>> dueChecksByProvider = new TreeMap<>();

@@ -5,6 +5,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChangePage;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
@@ -46,7 +47,7 @@ final class ChangeFilter {
     @Nullable
     LogPoint findResumePoint() {
         discardApplied();
-        return state.isReadable() && positionsByHash.size() < MAX_HASH_COUNT
+        return state.permits(ShardOperation.READ_ROWS) && positionsByHash.size() < MAX_HASH_COUNT
                 ? Protos.createPoint(epoch, getKnownPosition())
                 : null;
     }

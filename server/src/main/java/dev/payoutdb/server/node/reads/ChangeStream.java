@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ final class ChangeStream {
     /** Opens or closes the log, and trims the filter. Called between records, after any change of role or state. */
     void synchronize() {
         filter.discardApplied();
-        if (!host.isPrimary() || !state.isReadable() || !isEnabled()) {
+        if (!host.isPrimary() || !state.permits(ShardOperation.READ_ROWS) || !isEnabled()) {
             log = null;
         } else if (log == null || log.getEpoch() != state.getApplied().getEpoch()) {
             log = new ChangeLog(state.getApplied());

@@ -1,14 +1,17 @@
 package dev.payoutdb.server.node.reads;
 
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -130,8 +133,8 @@ final class ReadEvaluator {
     private boolean isAvailable(ReadQuery query) {
         return switch (query.getKind()) {
             case TOKEN_ONLY -> true;
-            case CLAIM -> state.areClaimsComplete() || state.isReadable();
-            case PAYOUT, ACCOUNT, ACCOUNT_PAYOUTS -> state.isReadable();
+            case CLAIM -> state.permits(ShardOperation.TRUST_ROWS) || state.permits(ShardOperation.READ_ROWS);
+            case PAYOUT, ACCOUNT, ACCOUNT_PAYOUTS -> state.permits(ShardOperation.READ_ROWS);
             case UNRECOGNIZED -> false;
         };
     }
@@ -155,11 +158,12 @@ final class ReadEvaluator {
         ReadQuery query = read.query;
         ReadResult.Builder result = ReadResult.newBuilder();
         boolean isFound = findRows(query, result);
-        if (!state.areClaimsComplete() && !(isFound && isServedDuringRecovery(query, result))) {
+        Optional<Blocker> blocker = state.findBlocker(ShardOperation.TRUST_ROWS)
+                .or(() -> isFound ? Optional.empty() : state.findBlocker(ShardOperation.PROVE_ABSENCE));
+        if (blocker.isPresent() && !(isFound && isServedDuringRecovery(query, result))) {
             return ReadResult.newBuilder()
                     .setStatus(ReadResult.Status.UNAVAILABLE)
-                    .setRecoveryUnfinished(state.hasLostRecords())
-                    .setRestorePossible(state.isRestorePossible());
+                    .setBlocker(blocker.get());
         }
         if (isFound) {
             provenTime.getStaleness(nowNanos, TimeUnit.MICROSECONDS).ifPresent(result::setStalenessUs);
@@ -168,10 +172,7 @@ final class ReadEvaluator {
                     .setCurrentEpoch(state.getApplied().getEpoch())
                     .setCurrentPosition(currentPosition);
         }
-        // After a possible restore, an absent payout may well have been paid.
-        if (!state.isHistoryComplete()) {
-            return result.setStatus(ReadResult.Status.UNAVAILABLE).setRestorePossible(state.isRestorePossible());
-        }
+
         if (query.hasAbsenceMaxStalenessUs() && read.limitStaleness(query.getAbsenceMaxStalenessUs())) {
             return evaluate(read, nowNanos);
         }

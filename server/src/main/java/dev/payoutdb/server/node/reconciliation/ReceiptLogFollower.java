@@ -12,6 +12,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.ReceiptPages;
@@ -107,7 +108,7 @@ final class ReceiptLogFollower {
 
     private void startDueScans() {
         // An original body is better than one from a receipt, and a forced ledger has its own scan.
-        if (!state.getLedgers().areAllReconciled() || !state.areClaimsComplete()) {
+        if (!state.getLedgers().areAllReconciled() || !state.permits(ShardOperation.TRUST_ROWS)) {
             return;
         }
         List<Ledger> unchecked = getUnchecked();

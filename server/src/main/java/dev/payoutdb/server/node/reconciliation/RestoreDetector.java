@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.util.Optional;
@@ -83,7 +84,7 @@ final class RestoreDetector {
     private void disproveAssumption(String reason) {
         Optional<Ledger> ledger = state.getLedgers().findPossibleRestore();
         // An unfinished forced ledger expects unknown receipts, and already takes the steps of a restore.
-        if (ledger.isPresent() && !detected && state.areClaimsComplete()) {
+        if (ledger.isPresent() && !detected && state.permits(ShardOperation.TRUST_ROWS)) {
             detected = true;
             LOG.error("The shard's data is from a backup or from old disks: {}", reason);
             commitLog.append(Reconciler.createStep(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -21,7 +22,6 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
-import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.migration.StateMigration;
@@ -43,7 +43,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard. Code outside this package and its subpackages only reads it. */
@@ -163,23 +162,8 @@ public final class ShardState implements StateView {
     }
 
     @Override
-    public boolean isReadable() {
-        return !reloading && !repairing && tables.header.getFirstBodilessPosition() == 0 && ledgers.areAllReconciled();
-    }
-
-    @Override
-    public boolean areClaimsComplete() {
-        return !reloading && !repairing && ledgers.areAllClaimsRebuilt();
-    }
-
-    @Override
-    public boolean isHistoryComplete() {
-        return !reloading && ledgers.isHistoryComplete();
-    }
-
-    @Override
-    public boolean isRestorePossible() {
-        return !reloading && ledgers.findPossibleRestore().isPresent();
+    public Optional<Blocker> findBlocker(ShardOperation operation) {
+        return ShardAdmission.findBlocker(this, operation);
     }
 
     @Override
@@ -312,46 +296,21 @@ public final class ShardState implements StateView {
     }
 
     /**
-     * Returns why a payout that this log shows as unsent may have been sent: an open ledger has not yet been compared with
-     * the bank's receipts, or they contradict it.
-     */
-    public Optional<String> findIncompleteHistoryCause() {
-        return findSignOffBlocker(_ -> true);
-    }
-
-    /**
-     * As {@link #findIncompleteHistoryCause}, but only for this cluster's sends. A new shard has made none, so its first read
-     * only {@linkplain #defersCancellations defers} a cancellation.
-     */
-    public Optional<String> findCancellationBlocker() {
-        return findSignOffBlocker(blocker -> !usesRulesOfVersion5() || !blocker.equals(Ledger.FIRST_READ_CAUSE));
-    }
-
-    /**
      * Returns whether a cancellation leaves its payouts pending, because the first read of the bank's log may still show that
      * an earlier system paid them. Afterwards their batch or a repetition cancels them.
      */
     public boolean defersCancellations() {
         return usesRulesOfVersion5()
-                && (findSignOffBlocker(Ledger.FIRST_READ_CAUSE::equals).isPresent()
+                && (ledgers.isBlockedBy(Blocker.FIRST_READ_PENDING)
                         || (!getConfiguration().isEmpty()
                                 && !hasReadReceiptLog(getConfiguration().getProvider())));
-    }
-
-    private Optional<String> findSignOffBlocker(Predicate<String> filter) {
-        return ledgers.areAllSignedOff()
-                ? Optional.empty()
-                : ledgers.getOpen().stream()
-                        .flatMap(ledger -> ledger.getSignOffBlockers().stream())
-                        .filter(filter)
-                        .findFirst();
     }
 
     /** Returns whether this cluster is certain not to have sent {@code payout}, under its own key or a replacement's. */
     public boolean isCancellable(StoredPayoutOrBuilder payout) {
         return PayoutRules.isProvenUnsent(payout)
                 && !ledgers.isAccountWithheld(payout.getEvidence().getAccountId())
-                && findCancellationBlocker().isEmpty();
+                && permits(usesRulesOfVersion5() ? ShardOperation.CANCEL : ShardOperation.PROVE_UNSENT);
     }
 
     /** Returns whether {@code resolution} closes {@code payout}. */
@@ -377,7 +336,7 @@ public final class ShardState implements StateView {
         return PayoutRules.isCancelledUnsent(payout)
                 && PayoutSummary.create(payout).isStopped()
                 && ledgers.mayBeLostVersion(getVersion(payout))
-                && findIncompleteHistoryCause().isEmpty();
+                && permits(ShardOperation.PROVE_UNSENT);
     }
 
     /** Returns the payouts that are still owed, by currency and state. Their gap status is unresolved or unset. */
@@ -439,11 +398,6 @@ public final class ShardState implements StateView {
     /** Returns the batches without a final outcome, by position. */
     public NavigableMap<Long, StoredBatch> getOpenBatches() {
         return Collections.unmodifiableNavigableMap(openBatches);
-    }
-
-    /** Returns whether batches may be sent: every ledger is signed off, and no operator has paused the outbox. */
-    public boolean isOutboxOpen() {
-        return !tables.header.getOutboxPaused() && ledgers.areAllSignedOff();
     }
 
     /** Returns the live header, with its counters. */

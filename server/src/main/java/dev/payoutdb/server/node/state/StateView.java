@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -15,23 +16,11 @@ public interface StateView {
     /** Returns the last applied record. It never decreases, except across a {@link StateListener#onReload}. */
     LogPoint getApplied();
 
-    /**
-     * Returns false while payouts and accounts must not be shown: during a snapshot load, and from a record without
-     * its body or an epoch start until the reconciliation result is applied.
-     */
-    boolean isReadable();
+    /** Returns why the state does not permit {@code operation} now. */
+    Optional<Blocker> findBlocker(ShardOperation operation);
 
-    /** Returns false while a forced failover has lost claims that are not rebuilt, or during a snapshot load. */
-    boolean areClaimsComplete();
-
-    /** Returns false while committed records may be missing, so that a row's absence proves nothing. */
-    default boolean isHistoryComplete() {
-        return areClaimsComplete();
-    }
-
-    /** Returns whether the receipt log has yet to show that the witnesses' disks were current. */
-    default boolean isRestorePossible() {
-        return false;
+    default boolean permits(ShardOperation operation) {
+        return findBlocker(operation).isEmpty();
     }
 
     /** Returns whether a forced failover or a restore has ever discarded records of this shard. */

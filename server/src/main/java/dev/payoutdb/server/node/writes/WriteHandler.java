@@ -28,6 +28,7 @@ import dev.payoutdb.core.proto.WriteResult.Outcome;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
@@ -87,8 +88,8 @@ public final class WriteHandler {
     /** After a forced failover, a restore or a start from old disks, a key without a payout may have been paid. */
     private boolean acceptsRequest(Envelope request) {
         return commitLog.acceptsWrites()
-                && state.areClaimsComplete()
-                && (!state.getLedgers().awaitsRestoreCheck() || hasOnlyExistingKeys(request));
+                && (state.permits(ShardOperation.WRITE_NEW_KEY)
+                        || (state.permits(ShardOperation.TRUST_ROWS) && hasOnlyExistingKeys(request)));
     }
 
     private boolean hasOnlyExistingKeys(Envelope request) {

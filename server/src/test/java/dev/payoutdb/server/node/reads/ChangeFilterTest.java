@@ -3,14 +3,17 @@ package dev.payoutdb.server.node.reads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ChangePage;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,13 +82,8 @@ class ChangeFilterTest {
         }
 
         @Override
-        public boolean isReadable() {
-            return true;
-        }
-
-        @Override
-        public boolean areClaimsComplete() {
-            throw new UnsupportedOperationException();
+        public Optional<Blocker> findBlocker(ShardOperation operation) {
+            return Optional.empty();
         }
 
         @Override

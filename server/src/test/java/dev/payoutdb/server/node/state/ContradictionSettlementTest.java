@@ -69,7 +69,7 @@ class ContradictionSettlementTest {
     }
 
     private String getSignOffBlockers() {
-        return String.join(" ", state.getLedgers().getOpen().getFirst().getSignOffBlockers());
+        return String.join(" ", state.getLedgers().getOpen().getFirst().describeSignOffBlockers());
     }
 
     private void addContradiction(String key) {

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -258,7 +259,8 @@ public final class StateMachine {
     }
 
     private boolean isInFailover() {
-        return !state.isReadable() || environment.loop().monotonicMillis() < promotionExpectedUntilMs;
+        return !state.permits(ShardOperation.READ_ROWS)
+                || environment.loop().monotonicMillis() < promotionExpectedUntilMs;
     }
 
     private boolean hasBacklog() {

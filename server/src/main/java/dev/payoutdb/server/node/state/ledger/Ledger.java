@@ -1,6 +1,8 @@
 package dev.payoutdb.server.node.state.ledger;
 
+import dev.payoutdb.core.payout.Blockers;
 import dev.payoutdb.core.payout.EpochStarts;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
@@ -18,14 +20,6 @@ import org.jspecify.annotations.Nullable;
  * records of the log change it.
  */
 public final class Ledger {
-    /** Is part of every refusal that a possible restore causes, so that {@code payoutdb pay} can wait for its end. */
-    public static final String POSSIBLE_RESTORE_CAUSE =
-            "After a restart of its witnesses, the shard first waits for the bank's lag bound, 5 minutes by default, and reads the receipt log. That needs a gateway that reaches the bank, and no operator.";
-
-    /** As {@link #POSSIBLE_RESTORE_CAUSE}, for the first read of a new shard. */
-    public static final String FIRST_READ_CAUSE =
-            "The provider's receipt log has not been read to its end yet. That needs a gateway that reaches the bank, and no operator.";
-
     public final StoredLedger.Builder row;
     public final TotalSet totals;
 
@@ -155,47 +149,52 @@ public final class Ledger {
         return row.getContradictionCount() - row.getSettledContradictionCount();
     }
 
-    /** Explains what must happen before anyone can sign off. Unresolved entries do not block it. */
-    public List<String> getSignOffBlockers() {
-        List<String> blockers = new ArrayList<>();
+    /** Returns what must happen before anyone can sign off. Unresolved entries do not block it. */
+    public List<Blocker> getSignOffBlockers() {
+        List<Blocker> blockers = new ArrayList<>();
         if (isSignedOff()) {
             return blockers;
         }
         if (!isPromoted()) {
-            blockers.add("The gateways are not fenced yet.");
+            blockers.add(Blocker.GATEWAY_FENCE_PENDING);
         }
         if (!isReconciled()) {
-            blockers.add("The cross-check of logs and receipts is still running.");
+            blockers.add(Blocker.RECONCILIATION_PENDING);
         }
-        long contradictionCount = countOpenContradictions();
-        if (contradictionCount > 0) {
-            blockers.add(
-                    "Sources contradict each other in %d cases. An operator must review and settle the contradictions."
-                            .formatted(contradictionCount));
+        if (countOpenContradictions() > 0) {
+            blockers.add(Blocker.CONTRADICTIONS_OPEN);
         }
         if (row.getNeedsKeys()) {
-            blockers.add(
-                    "An invalid receipt does not tell which payout it is for or replaces. Ask the bank, and settle the contradictions with those keys in withhold_keys.");
+            blockers.add(Blocker.RECEIPT_KEYS_UNKNOWN);
         }
         if (hasOpenAssumption()) {
             blockers.add(
                     isAssumptionDisproved()
-                            ? "The shard's data is older than the provider's receipt log. A restore epoch is about to start."
+                            ? Blocker.RESTORE_EPOCH_PENDING
                             : EpochStarts.assumesCurrentWitnesses(getStart())
-                                    ? POSSIBLE_RESTORE_CAUSE
-                                    : FIRST_READ_CAUSE);
+                                    ? Blocker.RESTORE_CHECK_PENDING
+                                    : Blocker.FIRST_READ_PENDING);
         }
         if (isForced() && !isFenceConfirmed()) {
-            blockers.add(
-                    "An operator must confirm that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request from them.");
+            blockers.add(Blocker.FENCE_CONFIRMATION_PENDING);
         }
         if (isForced() && !areReceiptsRead()) {
-            blockers.add("The provider's receipt log has not been read since the operator's confirmation.");
+            blockers.add(Blocker.RECEIPT_READ_PENDING);
         }
         if (isForced() && !areClaimsRebuilt()) {
-            blockers.add("The key claims are not rebuilt from all shards yet.");
+            blockers.add(Blocker.CLAIM_REBUILD_PENDING);
         }
         return blockers;
+    }
+
+    /** Returns a sentence for each of {@link #getSignOffBlockers}. */
+    public List<String> describeSignOffBlockers() {
+        return getSignOffBlockers().stream()
+                .map(blocker -> blocker == Blocker.CONTRADICTIONS_OPEN
+                        ? "Sources contradict each other in %d cases. An operator must review and settle the contradictions."
+                                .formatted(countOpenContradictions())
+                        : Blockers.describeBlocker(blocker))
+                .toList();
     }
 
     public StoredLedger toStored() {

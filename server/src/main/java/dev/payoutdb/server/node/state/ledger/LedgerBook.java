@@ -7,6 +7,7 @@ import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
@@ -100,6 +101,12 @@ public final class LedgerBook {
         return openLedgers.isEmpty();
     }
 
+    public boolean isBlockedBy(Blocker blocker) {
+        return !openLedgers.isEmpty()
+                && openLedgers.stream()
+                        .anyMatch(ledger -> ledger.getSignOffBlockers().contains(blocker));
+    }
+
     public boolean areAllReconciled() {
         for (Ledger ledger : openLedgers) {
             if (!ledger.isReconciled()) {
@@ -107,23 +114,6 @@ public final class LedgerBook {
             }
         }
         return true;
-    }
-
-    public boolean areAllClaimsRebuilt() {
-        for (Ledger ledger : openLedgers) {
-            if (ledger.isForced()
-                    ? !ledger.areClaimsRebuilt()
-                    : ledger.hasOpenAssumption() && ledger.isAssumptionDisproved()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Returns whether the state has every payout and send, so that one that looks absent or unsent really is. */
-    public boolean isHistoryComplete() {
-        return openLedgers.isEmpty()
-                || (areAllClaimsRebuilt() && findPossibleRestore().isEmpty());
     }
 
     /** Returns whether every open ledger is that of a new shard that has yet to read the provider's log. */

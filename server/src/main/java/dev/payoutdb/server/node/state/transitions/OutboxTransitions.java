@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ReplacementRules;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
@@ -30,7 +31,7 @@ final class OutboxTransitions {
 
     /** Admits only the members that are sendable now, because earlier records may have overtaken the primary's choice. */
     void applyBatch(OutboxBatch batch, RecordStamp stamp) {
-        if (!state.isOutboxOpen()) {
+        if (!state.permits(ShardOperation.SEND)) {
             return;
         }
         OutboxBatch.Builder admitted = batch.toBuilder().clearIdempotencyKeys();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.server.router.RouterError;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -19,6 +20,7 @@ public final class Problem extends RuntimeException {
     private final ProblemCode code;
     private String field = "";
     private String ledgerId = "";
+    private Blocker blocker = Blocker.NO_BLOCKER;
     private boolean outcomeUnknown;
     private long retryAfterMs;
     private List<Integer> unavailableShards = List.of();
@@ -45,6 +47,7 @@ public final class Problem extends RuntimeException {
         Problem problem = new Problem(ProblemCode.valueOf(error.code().name()), error.message());
         problem.field = error.field();
         problem.ledgerId = error.ledgerId();
+        problem.blocker = error.blocker();
         problem.outcomeUnknown = error.outcomeUnknown();
         problem.retryAfterMs = error.retryAfterMs();
         return problem;
@@ -67,11 +70,22 @@ public final class Problem extends RuntimeException {
         return this;
     }
 
-    /** Returns a problem with the same code and ledger, and with {@code detail}. */
+    /** Returns a problem with the same code, ledger and blocker, and with {@code detail}. */
     public Problem withDetail(String detail) {
         Problem problem = new Problem(code, detail);
         problem.ledgerId = ledgerId;
+        problem.blocker = blocker;
         return problem;
+    }
+
+    @CanIgnoreReturnValue
+    public Problem setBlocker(Blocker newBlocker) {
+        blocker = newBlocker;
+        return this;
+    }
+
+    public Blocker getBlocker() {
+        return blocker;
     }
 
     public ProblemCode getCode() {
@@ -107,6 +121,9 @@ public final class Problem extends RuntimeException {
         }
         if (!ledgerId.isEmpty()) {
             json.writeStringField("ledger_id", ledgerId);
+        }
+        if (blocker != Blocker.NO_BLOCKER) {
+            json.writeStringField("blocker", JsonValues.getLabel(blocker));
         }
         if (!unavailableShards.isEmpty()) {
             JsonValues.writeArray(json, "unavailable_shards", unavailableShards, (_, shard) -> json.writeNumber(shard));

@@ -38,6 +38,12 @@ final class LedgerWriter {
         json.writeBooleanField("signed_off", ledger.getSignedOffAtMs() != 0);
         writeAttribution(json, "signed_off_by", ledger.getSignedOffBy());
         writeStrings(json, "sign_off_blockers", view.getSignOffBlockersList());
+        writeStrings(
+                json,
+                "sign_off_blocker_codes",
+                view.getSignOffBlockerCodesList().stream()
+                        .map(JsonValues::getLabel)
+                        .toList());
         json.writeBooleanField("awaits_resume", ledger.getAwaitsResume());
         writeTimes(json, ledger);
         writeTotals(json, ledger);

@@ -57,6 +57,7 @@ record ShardReplies<T>(NavigableMap<Integer, T> replies, NavigableMap<Integer, P
                                 ProblemCode.SHARD_UNAVAILABLE,
                                 "Shards %s are unavailable, so %s. %s"
                                         .formatted(refusals.keySet(), consequence, first.getMessage()))
+                        .setBlocker(first.getBlocker())
                         .setUnavailableShards(getUnavailableShards()));
     }
 
