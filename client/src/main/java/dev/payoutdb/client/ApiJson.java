@@ -17,6 +17,7 @@ import dev.payoutdb.client.model.Page;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 
@@ -33,6 +34,8 @@ public final class ApiJson {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .addModule(new SimpleModule()
                     .addSerializer(Instant.class, ToStringSerializer.instance)
+                    .addSerializer(LocalDate.class, ToStringSerializer.instance)
+                    .addDeserializer(LocalDate.class, new DateDeserializer())
                     .addDeserializer(Instant.class, new InstantDeserializer())
                     .addDeserializer(ProviderClient.Receipt.class, new ReceiptDeserializer()))
             .build();
@@ -66,6 +69,13 @@ public final class ApiJson {
 
     static JavaType createPageType(Class<?> itemType) {
         return MAPPER.getTypeFactory().constructParametricType(Page.class, itemType);
+    }
+
+    private static final class DateDeserializer extends JsonDeserializer<LocalDate> {
+        @Override
+        public LocalDate deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+            return LocalDate.parse(parser.getText());
+        }
     }
 
     private static final class InstantDeserializer extends JsonDeserializer<Instant> {

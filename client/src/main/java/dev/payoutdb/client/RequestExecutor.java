@@ -34,6 +34,10 @@ final class RequestExecutor implements AutoCloseable {
         failureListener = options.failureListener;
     }
 
+    int getBatchSize() {
+        return batchSize;
+    }
+
     <T> T execute(ApiRequest request, SessionTokens tokens, Class<T> type) {
         return type.cast(executeWithRetries(request, tokens, ApiJson.createType(type)));
     }

@@ -3,6 +3,8 @@ package dev.payoutdb.client;
 import dev.payoutdb.client.model.Account;
 import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.ChangePage;
+import dev.payoutdb.client.model.PayFile;
+import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import java.time.Duration;
@@ -152,6 +154,20 @@ public final class Session {
                 batch -> new ApiRequest(
                         ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/payout-reissues", Map.of("idempotency_keys", batch)),
                 tokens);
+    }
+
+    /** Declares a payroll file, which is admitted or refused as a whole before any of its rows is paid. */
+    public PayFileClient declarePayFile(PayFileRequest request) {
+        return openPayFile(executor.execute(
+                        new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, "/v1/pay-files", request),
+                        tokens,
+                        PayFile.class)
+                .payFileId());
+    }
+
+    /** Returns the operations on a declared file, such as the one that a problem's {@code payFileId} names. */
+    public PayFileClient openPayFile(String payFileId) {
+        return new PayFileClient(executor, tokens, payFileId);
     }
 
     /** Returns the operations on the pay run {@code payRunId}, which need not exist yet. */

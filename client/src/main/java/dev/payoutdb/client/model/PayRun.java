@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settled whether no payout is pending or uncertain
  * @param fullyPaid whether every line is paid, itself or through a replacement in this run, and none has an open conflict
+ * @param controlTotal {@code verified}, or {@code none} if a file had none, so that {@code fullyPaid} covers only the rows that it had
+ * @param corrects the cancelled runs that this run corrects
  * @param payoutCount all payouts, replacements included
  * @param replacedElsewhereCount the payouts whose replacement is not in this run
  * @param withdrawnCount the payouts that were cancelled on request or written off
@@ -27,6 +29,10 @@ public record PayRun(
         String payRunId,
         boolean settled,
         boolean fullyPaid,
+        @Nullable String controlTotal,
+        @Nullable PayPeriod period,
+        @Nullable RunType runType,
+        List<String> corrects,
         long payoutCount,
         long replacementCount,
         long replacedElsewhereCount,
@@ -47,6 +53,7 @@ public record PayRun(
     public record Closure(@Nullable String correctedBy, String submittedBy) {}
 
     public PayRun {
+        corrects = Objects.requireNonNullElse(corrects, List.of());
         closures = Objects.requireNonNullElse(closures, List.of());
         unavailableShards = Objects.requireNonNullElse(unavailableShards, List.of());
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param amountMinor the amount in the currency's minor unit, such as cents
  * @param replaces the key of a cancelled, declined or returned payout of the same account
  * @param payRunId the pay run, which the key's first submission decides
+ * @param split what tells apart the payouts of one account in one pay run, such as {@code savings}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record PayoutRequest(
@@ -23,7 +24,8 @@ public record PayoutRequest(
         @Nullable String reference,
         @Nullable Map<String, String> metadata,
         @Nullable String replaces,
-        @Nullable String payRunId) {
+        @Nullable String payRunId,
+        @Nullable String split) {
     public PayoutRequest {
         requireNonNull(idempotencyKey, "idempotencyKey is null");
         metadata = metadata == null ? null : Map.copyOf(metadata);
@@ -47,6 +49,44 @@ public record PayoutRequest(
         this(idempotencyKey, accountId, amountMinor, currency, destination, reference, metadata, replaces, null);
     }
 
+    /** Creates a request without a split. */
+    public PayoutRequest(
+            String idempotencyKey,
+            String accountId,
+            long amountMinor,
+            String currency,
+            Destination destination,
+            @Nullable String reference,
+            @Nullable Map<String, String> metadata,
+            @Nullable String replaces,
+            @Nullable String payRunId) {
+        this(
+                idempotencyKey,
+                accountId,
+                amountMinor,
+                currency,
+                destination,
+                reference,
+                metadata,
+                replaces,
+                payRunId,
+                null);
+    }
+
+    public PayoutRequest withSplit(@Nullable String newSplit) {
+        return new PayoutRequest(
+                idempotencyKey,
+                accountId,
+                amountMinor,
+                currency,
+                destination,
+                reference,
+                metadata,
+                replaces,
+                payRunId,
+                newSplit);
+    }
+
     public PayoutRequest withPayRunId(@Nullable String newPayRunId) {
         return new PayoutRequest(
                 idempotencyKey,
@@ -57,6 +97,7 @@ public record PayoutRequest(
                 reference,
                 metadata,
                 replaces,
-                newPayRunId);
+                newPayRunId,
+                split);
     }
 }

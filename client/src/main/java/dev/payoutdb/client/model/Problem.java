@@ -1,6 +1,7 @@
 package dev.payoutdb.client.model;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param code the API's code, or {@code connection_failed}, {@code tls_failed}, {@code invalid_reply} or {@code interrupted}
  * @param outcome null for a read
  * @param blocker why the shard does not permit the request yet, such as {@code first_read_pending}
+ * @param payFileId the file whose findings caused the refusal
+ * @param findingCount the number of those findings, or 0
+ * @param confirmation the digest with which a seal admits the file despite them
  */
 public record Problem(
         int status,
@@ -19,7 +23,10 @@ public record Problem(
         @Nullable Outcome outcome,
         @Nullable String field,
         @Nullable String ledgerId,
-        @Nullable String blocker)
+        @Nullable String blocker,
+        @Nullable String payFileId,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long findingCount,
+        @Nullable String confirmation)
         implements Serializable {
     /** Creates a problem that no shard's state has caused. */
     public Problem(
@@ -29,7 +36,7 @@ public record Problem(
             @Nullable Outcome outcome,
             @Nullable String field,
             @Nullable String ledgerId) {
-        this(status, code, detail, outcome, field, ledgerId, null);
+        this(status, code, detail, outcome, field, ledgerId, null, null, 0, null);
     }
 
     /** Returns whether the same request may succeed later. */
@@ -50,6 +57,12 @@ public record Problem(
     }
 
     public Problem withOutcome(@Nullable Outcome newOutcome) {
-        return new Problem(status, code, detail, newOutcome, field, ledgerId, blocker);
+        return new Problem(
+                status, code, detail, newOutcome, field, ledgerId, blocker, payFileId, findingCount, confirmation);
+    }
+
+    public Problem withField(@Nullable String newField) {
+        return new Problem(
+                status, code, detail, outcome, newField, ledgerId, blocker, payFileId, findingCount, confirmation);
     }
 }
