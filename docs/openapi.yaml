@@ -2071,10 +2071,12 @@ components:
           minLength: 1
           maxLength: 1000
         witness_group: {type: string, description: 'With `force`, the witness group to install.'}
-        discard_witness_records:
-          description: With `force`, go on although a witness has later records that the target cannot copy. They are lost.
-          type: boolean
-          default: false
+        lost_witnesses:
+          description: >-
+            With `force`, the witnesses whose records you do without. A witness that the target cannot verify or copy must be
+            named. The refusal, a `precondition_failed`, has this list.
+          type: array
+          items: {type: string}
     Promotion:
       type: object
       required: [shard, old_epoch, epoch, primary, ledger_id]
@@ -2194,10 +2196,23 @@ components:
             completed_at: {$ref: '#/components/schemas/OptionalTime'}
         sources:
           type: object
-          required: [checked, unreachable]
+          required: [checked, unreachable, waived]
           properties:
             checked: {type: array, items: {type: string}}
             unreachable: {type: array, items: {type: string}}
+            waived:
+              description: The witnesses and banks without which an operator let the recovery go on.
+              type: array
+              items:
+                type: object
+                required: [name, cause, explanation]
+                properties:
+                  name: {type: string}
+                  cause:
+                    type: string
+                    enum: [silent, other_store, not_readmitted, damaged, last_write_discarded, records_not_copied,
+                           site_declared_lost, bank_closed]
+                  explanation: {type: string}
         forced:
           description: The extra steps of a forced failover.
           type: [object, 'null']
@@ -2399,4 +2414,5 @@ components:
         confirmation: {type: string, description: A seal with this digest admits the file despite these findings.}
         ledger_id: {type: string, description: 'With `token_lost`, the ledger of the forced failover.'}
         blocker: {$ref: '#/components/schemas/Blocker'}
+        lost_witnesses: {type: array, items: {type: string}, description: The waivers with which a refused forced failover would go on.}
         unavailable_shards: {type: array, items: {type: integer}}

@@ -47,7 +47,7 @@ class FailoverTargetTest {
             server.stop(0);
         }
 
-        assertThat(promotionRequest).contains("\"target\":\"current\"").doesNotContain("discard_witness_records");
+        assertThat(promotionRequest).contains("\"target\":\"current\"").contains("\"lost_witnesses\":[]");
     }
 
     private void sendReply(HttpExchange exchange) throws IOException {

@@ -48,7 +48,7 @@ public final class OperatorClient {
             @Nullable Boolean force,
             @Nullable String statement,
             @Nullable String witnessGroup,
-            @Nullable Boolean discardWitnessRecords) {}
+            @Nullable List<String> lostWitnesses) {}
 
     OperatorClient(RequestExecutor executor) {
         this.executor = executor;
@@ -305,6 +305,7 @@ public final class OperatorClient {
      *
      * @param statement the operator's statement that the missing sites are dead
      * @param witnessGroup the witness group to install
+     * @param lostWitnesses the witnesses whose records you do without. The refusal's {@link Problem#lostWitnesses} has those that are needed.
      */
     public Promotion forceFailover(
             int shard,
@@ -312,30 +313,12 @@ public final class OperatorClient {
             @Nullable String target,
             String reason,
             String statement,
-            @Nullable String witnessGroup) {
-        return forceFailover(shard, expectedEpoch, target, reason, statement, witnessGroup, false);
-    }
-
-    /** With {@code discardWitnessRecords}, it goes on although a witness has later records that the target cannot copy. */
-    public Promotion forceFailover(
-            int shard,
-            long expectedEpoch,
-            @Nullable String target,
-            String reason,
-            String statement,
             @Nullable String witnessGroup,
-            boolean discardWitnessRecords) {
+            List<String> lostWitnesses) {
         return postPromotion(
                 shard,
                 "failover",
-                new PromotionRequest(
-                        expectedEpoch,
-                        reason,
-                        target,
-                        true,
-                        statement,
-                        witnessGroup,
-                        discardWitnessRecords ? true : null));
+                new PromotionRequest(expectedEpoch, reason, target, true, statement, witnessGroup, lostWitnesses));
     }
 
     /** Lists the bank's receipts that no batch explains, by shard and in the order found. */

@@ -311,7 +311,8 @@ public final class Simulation {
             repeatUntil(
                     "a forced epoch starts",
                     () -> findForcedLedger(shard).isPresent(),
-                    () -> operator.forceFailover(random.drawElement(candidates), ClusterConfig.SPARE_WITNESS_GROUP));
+                    () -> operator.forceFailoverAsAdvised(
+                            random.drawElement(candidates), ClusterConfig.SPARE_WITNESS_GROUP));
         }
         if (random.nextBoolean()) {
             runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));

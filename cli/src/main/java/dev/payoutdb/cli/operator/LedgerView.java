@@ -140,6 +140,10 @@ final class LedgerView {
                     "%s is INCOMPLETE: payouts after position %d may be missing. Run every payroll of that time again."
                             .formatted(ledger.id(), ledger.unknownRange().afterPosition()));
         }
+        ledger.sources()
+                .waived()
+                .forEach(waiver -> terminal.printLine(
+                        "%s waives %s, which %s.".formatted(ledger.id(), waiver.name(), waiver.explanation())));
         if (ledger.assumption() != null) {
             terminal.printLine(ledger.id() + ": " + ledger.assumption());
         }

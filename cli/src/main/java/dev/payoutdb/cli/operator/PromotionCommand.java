@@ -177,10 +177,11 @@ public abstract class PromotionCommand extends OperatorCommand {
             String witnessGroup;
 
             @Option(
-                    names = "--discard-witness-records",
+                    names = "--lost-witness",
+                    paramLabel = "NAME",
                     description =
-                            "Go on although a witness has later records that the target cannot copy. They are lost.")
-            boolean discardsWitnessRecords;
+                            "Go on without this witness's records, if it cannot be verified. Repeatable. A refusal prints the names.")
+            List<String> lostWitnesses = new ArrayList<>();
         }
 
         @Override
@@ -204,7 +205,7 @@ public abstract class PromotionCommand extends OperatorCommand {
                 terminal.confirm(confirmation.isConfirmed, "Payments stop until the gap ledger is signed off.", "yes");
             } else {
                 terminal.printNote(
-                        "A forced failover's ledger is incomplete: acknowledged payouts that never reached the bank are lost without a trace.");
+                        "A forced failover's ledger is incomplete: acknowledged payouts that never reached the bank are missing until a lost witness or node returns.");
                 terminal.confirm(
                         confirmation.isConfirmed, "The missing sites must be dead, and not only unreachable.", "force");
             }
@@ -223,7 +224,7 @@ public abstract class PromotionCommand extends OperatorCommand {
                             reason.text,
                             forceOptions.statement,
                             forceOptions.witnessGroup,
-                            forceOptions.discardsWitnessRecords);
+                            forceOptions.lostWitnesses);
         }
     }
 }

@@ -72,7 +72,10 @@ public record GapLedger(
             long receiptCount, long mismatchCount, @Nullable Instant completedAt) {}
 
     /** The sources of the cross-check. */
-    public record Sources(List<String> checked, List<String> unreachable) {}
+    public record Sources(List<String> checked, List<String> unreachable, List<Waiver> waived) {}
+
+    /** A witness or a bank without which an operator let the recovery go on. */
+    public record Waiver(String name, String cause, String explanation) {}
 
     /** The extra steps of a forced failover. */
     public record Forced(

@@ -3,6 +3,7 @@ package dev.payoutdb.client.model;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Serializable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param payFileId the file whose findings caused the refusal
  * @param findingCount the number of those findings, or 0
  * @param confirmation the digest with which a seal admits the file despite them
+ * @param lostWitnesses the waivers with which a refused forced failover would go on
  */
 public record Problem(
         int status,
@@ -26,7 +28,8 @@ public record Problem(
         @Nullable String blocker,
         @Nullable String payFileId,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long findingCount,
-        @Nullable String confirmation)
+        @Nullable String confirmation,
+        @Nullable List<String> lostWitnesses)
         implements Serializable {
     /** Creates a problem that no shard's state has caused. */
     public Problem(
@@ -36,7 +39,7 @@ public record Problem(
             @Nullable Outcome outcome,
             @Nullable String field,
             @Nullable String ledgerId) {
-        this(status, code, detail, outcome, field, ledgerId, null, null, 0, null);
+        this(status, code, detail, outcome, field, ledgerId, null, null, 0, null, null);
     }
 
     /** Returns whether the same request may succeed later. */
@@ -58,11 +61,31 @@ public record Problem(
 
     public Problem withOutcome(@Nullable Outcome newOutcome) {
         return new Problem(
-                status, code, detail, newOutcome, field, ledgerId, blocker, payFileId, findingCount, confirmation);
+                status,
+                code,
+                detail,
+                newOutcome,
+                field,
+                ledgerId,
+                blocker,
+                payFileId,
+                findingCount,
+                confirmation,
+                lostWitnesses);
     }
 
     public Problem withField(@Nullable String newField) {
         return new Problem(
-                status, code, detail, outcome, newField, ledgerId, blocker, payFileId, findingCount, confirmation);
+                status,
+                code,
+                detail,
+                outcome,
+                newField,
+                ledgerId,
+                blocker,
+                payFileId,
+                findingCount,
+                confirmation,
+                lostWitnesses);
     }
 }

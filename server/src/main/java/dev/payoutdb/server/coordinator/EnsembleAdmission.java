@@ -137,12 +137,11 @@ public final class EnsembleAdmission implements Network {
         }
     }
 
-    /** A spare group is unused in an old cluster too, so only the first shard's initial group counts. Any witness can veto. */
+    /** A spare group is unused in an old cluster too, so only the first shard's initial group counts. Any witness can veto, so all must answer. */
     private boolean isClusterNew() {
         Topology topology = environment.getTopology();
-        boolean haveWitnessesAnswered = hasPeerTimeoutPassed
-                || repliesByWitness.size()
-                        == topology.getProcesses(ProcessKind.WITNESS).size();
+        boolean haveWitnessesAnswered = repliesByWitness.size()
+                == topology.getProcesses(ProcessKind.WITNESS).size();
         long unusedCount = topology.getWitnesses(topology.getInitialWitnessGroup(0)).stream()
                 .map(witness -> repliesByWitness.getOrDefault(witness.name(), PromiseReply.getDefaultInstance()))
                 .filter(reply -> reply.getUnusedShardsList().contains(0))
@@ -193,7 +192,7 @@ public final class EnsembleAdmission implements Network {
                     Severity.WARNING,
                     environment.processName(),
                     "It waits, because it and another formatted coordinator would form a quorum without the data of the third.",
-                    "If the third has the cluster's data, start it, and start this one on an empty directory. Otherwise format and start the third too.");
+                    "If the third has the cluster's data, start it, and start this one on an empty directory. Otherwise format and start the third too. In a new cluster, starting every witness is enough.");
         }
         if (!admitted && foreignId != 0) {
             DamageConditions.reportForeign(

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
@@ -392,12 +393,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
             detector.requestFailover(
                     PromotionPlan.createFailover(request),
                     epoch,
-                    refusal -> AdminResults.reply(
-                            context,
+                    result -> context.send(
                             router,
-                            envelope,
-                            refusal.isPresent() ? Code.PRECONDITION_FAILED : Code.OK,
-                            refusal.orElse("")));
+                            Protos.createReply(envelope)
+                                    .setAdminReply(AdminReply.newBuilder().setResult(result))));
         }
     }
 

@@ -219,29 +219,27 @@ final class WitnessShard {
 
     WitnessStatus getStatus() {
         return liveness.createStatus()
+                .mergeFrom(getLogStatus())
                 .setIncarnation(incarnation)
-                .setStoreId(getStoreId())
-                .addAllEarlierStoreIds(storage.getMetadata().getEarlierStoreIdsList())
-                .setMembership(getMembership())
-                .setReplaced(isReplaced())
                 .setLocationHash(locationHash)
-                .addAllStoreIncarnations(storage.getMetadata().getStoreIncarnationsList())
                 .setPromise(getPromise())
                 .setReadmitted(isReadmitted())
                 .setEmptySinceReadmission(!storage.getMetadata().getAdmittedOnce()
                         || getActiveLog().hasDamage())
-                .setLog(storage.getReadableSummary())
-                .addAllLogsAfterDamage(storage.listSummariesAfterDamage())
                 .setCommittedPosition(committedPosition)
                 .setFormattedForRestore(storage.getMetadata().getFormattedForRestore())
-                .setForcedEpoch(storage.getMetadata().getForcedEpoch())
                 .build();
     }
 
     /** Returns the part of the status that is valid before the epochs are adopted. */
     WitnessStatus getLogStatus() {
         return WitnessStatus.newBuilder()
-                .setEmptySinceReadmission(storage.mayHaveLostLastChunks())
+                .setStoreId(getStoreId())
+                .addAllEarlierStoreIds(storage.getMetadata().getEarlierStoreIdsList())
+                .addAllStoreIncarnations(storage.getMetadata().getStoreIncarnationsList())
+                .setMembership(getMembership())
+                .setReplaced(isReplaced())
+                .setStoreDefect(storage.findDefect())
                 .setLog(storage.getReadableSummary())
                 .addAllLogsAfterDamage(storage.listSummariesAfterDamage())
                 .setForcedEpoch(storage.getMetadata().getForcedEpoch())
@@ -288,8 +286,11 @@ final class WitnessShard {
                 && append.getReadmitIncarnation() == incarnation
                 && hasCurrentEntry(append.getMembership())
                 && reply.getMatchedPosition() >= append.getReadmitPosition();
-        if (readmits && !storage.getMetadata().getAdmittedOnce()) {
-            storage.saveMetadata(storage.getMetadata().toBuilder().setAdmittedOnce(true));
+        if (readmits
+                && (!storage.getMetadata().getAdmittedOnce()
+                        || storage.getMetadata().getLastWriteDiscarded())) {
+            storage.saveMetadata(
+                    storage.getMetadata().toBuilder().setAdmittedOnce(true).clearLastWriteDiscarded());
         }
         store.sync(() -> {
             readmitted |= readmits

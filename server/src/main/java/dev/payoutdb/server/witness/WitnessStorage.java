@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.ChunkPages;
@@ -29,7 +30,6 @@ public final class WitnessStorage {
     private final int shard;
     private WitnessMetadata metadata;
     private ShardLog activeLog;
-    private boolean mayHaveLostLastChunks;
 
     WitnessStorage(LogStore store, int shard) {
         this.store = store;
@@ -40,9 +40,11 @@ public final class WitnessStorage {
             // It may lack records that it has acknowledged, so it counts as empty until it is readmitted.
             saveMetadata(metadata.toBuilder().setAdmittedOnce(false));
         }
-        mayHaveLostLastChunks = !metadata.getAdmittedOnce()
-                && activeLog.getEnd().getPosition() > 0
-                && activeLog.mayHaveLostLastChunks();
+        if (store.hasDiscardedLastWrite() && metadata.getAdmittedOnce()) {
+            saveMetadata(metadata.toBuilder().setLastWriteDiscarded(true));
+            // The next start finds no trace of those bytes.
+            store.sync(() -> {});
+        }
     }
 
     /** Returns the shard to which the log with {@code logId} in a witness's store belongs. */
@@ -64,7 +66,7 @@ public final class WitnessStorage {
                 changed.getPromise().getEpoch(),
                 changed.getForcedEpoch());
         metadata = changed.build();
-        mayHaveLostLastChunks &= !metadata.getAdmittedOnce();
+
         getLog(0).setMetadata(metadata.toByteString());
     }
 
@@ -72,9 +74,17 @@ public final class WitnessStorage {
         return activeLog;
     }
 
-    /** Returns whether journal damage may have shortened the active log, and no primary has readmitted the witness since. */
-    boolean mayHaveLostLastChunks() {
-        return mayHaveLostLastChunks;
+    /** Returns why the active log may lack a record that this store has acknowledged. */
+    RecoverySource.Defect findDefect() {
+        if (activeLog.hasDamage()) {
+            return RecoverySource.Defect.DAMAGED;
+        }
+        if (!metadata.getAdmittedOnce()) {
+            return RecoverySource.Defect.NOT_READMITTED;
+        }
+        return metadata.getLastWriteDiscarded()
+                ? RecoverySource.Defect.LAST_WRITE_DISCARDED
+                : RecoverySource.Defect.VERIFIED;
     }
 
     /** Returns the summary of the active log up to its first damaged chunk, which is what a candidate can copy. */

@@ -20,7 +20,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EnsembleAdmissionTest implements Network, EventLoop {
     private static final Map<String, EnsembleIdentity> IDENTITIES = Map.of(
@@ -80,6 +79,7 @@ class EnsembleAdmissionTest implements Network, EventLoop {
         receiveReply("central", secondPeer);
         receivePromises(0, promisedEpoch == 0 ? "unused" : "used");
         receivePromises(1, promisedEpoch == 0 ? "unused" : "used");
+        receivePromises(2, promisedEpoch == 0 ? "unused" : "silent");
         List.copyOf(timers).forEach(Runnable::run);
 
         assertThat(isAdmitted).isEqualTo(expected);
@@ -91,7 +91,8 @@ class EnsembleAdmissionTest implements Network, EventLoop {
         "empty,empty,silent,false",
         "unused,empty,silent,false",
         "unused,unused,used,false",
-        "unused,unused,silent,true",
+        "unused,unused,silent,false",
+        "unused,unused,empty,true",
         "unused,unused,unused,true"
     })
     void admitsSecondFormattedMemberBesideWitnesses(String first, String second, String third, boolean expected) {
@@ -119,7 +120,6 @@ class EnsembleAdmissionTest implements Network, EventLoop {
     }
 
     @Test
-    @ExpectedToFail(value = "Two formatted witnesses make the cluster look new", withExceptions = AssertionError.class)
     void admitsNoSecondFormattedMemberBeforeASlowWitnessShowsItsPromise() {
         startMember("formatted");
         receiveReply("east", "same");

@@ -10,7 +10,9 @@ import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.witness.WitnessStorage;
 import dev.payoutdb.storage.log.LogStore;
+import dev.payoutdb.storage.log.LogStore.VerificationStep;
 import dev.payoutdb.storage.log.ShardLog;
+import dev.payoutdb.storage.log.ShardLog.DamagedRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,6 +88,11 @@ final class ObservedLogStore implements LogStore {
     @Override
     public long getDamageCount() {
         return delegate.getDamageCount();
+    }
+
+    @Override
+    public boolean hasDiscardedLastWrite() {
+        return delegate.hasDiscardedLastWrite();
     }
 
     @Override
@@ -170,11 +177,6 @@ final class ObservedLogStore implements LogStore {
         @Override
         public boolean mayHaveLostChanges() {
             return log.mayHaveLostChanges();
-        }
-
-        @Override
-        public boolean mayHaveLostLastChunks() {
-            return log.mayHaveLostLastChunks();
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.workload;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.DeclareSite;
@@ -151,21 +152,41 @@ public final class Operator {
 
     public void failOver(Machine node) {
         cluster.getWorld().trace().recordEvent("request.failover", node.getName());
-        sendFailover(node, createPromotion(node.getSpec().shard()));
+        sendFailover(node, createPromotion(node.getSpec().shard()), _ -> {});
     }
 
+    /** Forces a failover, and waives every witness that the target cannot verify. */
     public void forceFailover(Machine node, String witnessGroup) {
-        forceFailover(node, witnessGroup, false);
+        forceFailover(
+                node,
+                witnessGroup,
+                cluster.getMachines(ProcessKind.WITNESS).stream()
+                        .map(Machine::getName)
+                        .toList(),
+                _ -> {});
     }
 
-    public void forceFailover(Machine node, String witnessGroup, boolean discardsWitnessRecords) {
-        cluster.getWorld().trace().recordEvent("request.forced-failover", node.getName());
+    /** Forces a failover without a waiver, and repeats it with those that the refusal names. */
+    public void forceFailoverAsAdvised(Machine node, String witnessGroup) {
+        long epoch = cluster.getModel(node.getSpec().shard()).getEpoch();
+        forceFailover(node, witnessGroup, List.of(), result -> {
+            if (result.getLostWitnessesCount() > 0
+                    && cluster.getModel(node.getSpec().shard()).getEpoch() == epoch) {
+                forceFailover(node, witnessGroup, result.getLostWitnessesList(), _ -> {});
+            }
+        });
+    }
+
+    public void forceFailover(
+            Machine node, String witnessGroup, List<String> lostWitnesses, Consumer<AdminResult> onResult) {
+        cluster.getWorld().trace().recordEvent("request.forced-failover", node.getName(), lostWitnesses);
         sendFailover(
                 node,
                 createPromotion(node.getSpec().shard())
                         .setForce(true)
                         .setWitnessGroup(witnessGroup)
-                        .setDiscardWitnessRecords(discardsWitnessRecords));
+                        .addAllLostWitnesses(lostWitnesses),
+                onResult);
     }
 
     public void declareSite(Site site, boolean lost) {
@@ -197,9 +218,12 @@ public final class Operator {
                 .setAttribution(ATTRIBUTION);
     }
 
-    private void sendFailover(Machine node, PromotionRequest.Builder promotion) {
+    private void sendFailover(Machine node, PromotionRequest.Builder promotion, Consumer<AdminResult> onResult) {
         AdminRequest request = AdminRequest.newBuilder().setFailover(promotion).build();
-        callRouter(router -> router.sendToNode(node.getName(), request, TIMEOUT_MS, this::traceResult));
+        callRouter(router -> router.sendToNode(node.getName(), request, TIMEOUT_MS, result -> {
+            traceResult(result);
+            Results.findValue(result).map(AdminReply::getResult).ifPresent(onResult);
+        }));
     }
 
     private void sendAction(int shard, OperatorAction.Builder action) {

@@ -2,14 +2,20 @@ package dev.payoutdb.simulation.scenarios;
 
 import static dev.payoutdb.simulation.cluster.ClusterConfig.SPARE_WITNESS_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.RecoverySource;
+import dev.payoutdb.core.proto.RecoverySource.Defect;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced failover discards no log that it can reach, and deposes no primary that followed its request. */
 class ForcedSelectionTest extends ForcedScenario {
+    private final List<AdminResult> results = new ArrayList<>();
     private String witnessedKey;
 
     @SeededTest
@@ -39,6 +46,58 @@ class ForcedSelectionTest extends ForcedScenario {
         assertNoPromotion();
         partition.remove();
         awaitReceipts(List.of(key));
+    }
+
+    @SeededTest
+    void namesEveryUnverifiedWitnessAndRecordsTheWaivers(long seed) {
+        String survivor = keepPayoutAtOneWitness(seed).getName();
+        List<String> destroyed = listOtherEastWitnesses();
+
+        operator.forceFailover(standby, SPARE_WITNESS_GROUP, destroyed.subList(0, 1), results::add);
+        assertNoPromotion();
+
+        assertThat(results.getLast().getLostWitnessesList()).isEqualTo(destroyed);
+        assertThat(results.getLast().getMessage())
+                .contains(destroyed.getLast() + " does not answer")
+                .endsWith("--lost-witness %s --lost-witness %s".formatted(destroyed.getFirst(), destroyed.getLast()));
+        // A name that needs no waiver is not recorded as one.
+        forceFailover();
+        assertThat(getNewestLedger().getStart().getSourcesList())
+                .extracting(RecoverySource::getName, RecoverySource::getDefect)
+                .containsExactly(
+                        tuple(survivor, Defect.VERIFIED),
+                        tuple(destroyed.getFirst(), Defect.SILENT),
+                        tuple(destroyed.getLast(), Defect.SILENT));
+        awaitPaymentOfWitnessedPayout();
+    }
+
+    @Test
+    void verifiesNoWitnessOnAnOldCopyOfItsStore() {
+        startWithOneRegion(2, 1);
+        Machine survivor = getEastWitness();
+        Machine.DiskImage oldDisk = survivor.copyDisk();
+        restart(survivor);
+        cluster.runFor(5_000);
+        keepPayoutAtOneWitness();
+        survivor.restoreDisk(oldDisk);
+        survivor.start();
+        cluster.runFor(5_000);
+
+        assertRefusesForcedFailover(Defect.OTHER_STORE);
+    }
+
+    @Test
+    void verifiesTheOldGroupAfterAnUnfinishedForcedCandidacy() {
+        Machine survivor = keepPayoutAtOneWitness(2);
+        leaveUncommittedEpochStart(westReplica, survivor);
+        cluster.getMachines(Site.EAST).stream()
+                .filter(machine -> listOtherEastWitnesses().contains(machine.getName()))
+                .forEach(Machine::start);
+        survivor.crash();
+
+        assertRefusesForcedFailover(Defect.SILENT);
+        // The target has copied the start of the unfinished epoch too.
+        operator.confirmFence(0, 2);
     }
 
     @SeededTest
@@ -71,12 +130,11 @@ class ForcedSelectionTest extends ForcedScenario {
         Machine survivor = keepPayoutAtOneWitness(seed);
         cluster.runFor(5_000);
         PacketFilter delay = network.holdPackets(packet -> packet.involves(survivor.getName()));
+        forceFailoverWithSurvivor(standby);
+        assertNoPromotion();
+        delay.remove();
 
-        awaitPromotionAfter(() -> {
-            operator.forceFailover(standby, SPARE_WITNESS_GROUP);
-            cluster.runFor(6_000);
-            delay.remove();
-        });
+        awaitPromotionAfter(() -> forceFailoverWithSurvivor(standby));
 
         assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
         awaitPaymentOfWitnessedPayout();
@@ -88,11 +146,11 @@ class ForcedSelectionTest extends ForcedScenario {
         cluster.runFor(5_000);
         survivor.destroy();
 
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(standby);
         cluster.runFor(30_000);
 
         assertThat(getModel().getEpoch()).isEqualTo(1);
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
         setBankConnected(true);
         confirmAndSignOff();
     }
@@ -105,7 +163,7 @@ class ForcedSelectionTest extends ForcedScenario {
         assertThat(survivor.isServingWitness()).isFalse();
         survivor.crash();
 
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(standby);
         cluster.runFor(TIMEOUT_MS);
 
         assertThat(getModel().getEpoch()).isEqualTo(1);
@@ -115,43 +173,33 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A witness that has been silent since the loss cannot be told from a destroyed one",
-            withExceptions = AssertionError.class)
     void discardsAWitnessThatTheTargetNeverSawSurviveOnlyOnRequest() {
-        runSetUp(() -> {
-            keepPayoutAtOneWitness(2).crash();
-            cluster.runFor(5_000);
-        });
+        keepPayoutAtOneWitness(2).crash();
+        cluster.runFor(5_000);
 
-        assertRefusesForcedFailover();
+        assertRefusesForcedFailover(Defect.SILENT);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A witness that has run without its volume since the loss cannot be told from a replaced one",
-            withExceptions = AssertionError.class)
     void discardsAWitnessThatRestartedWithoutItsDiskOnlyOnRequest() {
-        runSetUp(() -> {
-            Machine survivor = keepPayoutAtOneWitness(2);
-            survivor.destroy();
-            survivor.start();
-            cluster.runFor(8_000);
-        });
+        Machine survivor = keepPayoutAtOneWitness(2);
+        survivor.destroy();
+        survivor.start();
+        cluster.runFor(8_000);
 
-        assertRefusesForcedFailover();
+        assertRefusesForcedFailover(Defect.OTHER_STORE);
     }
 
     @SeededTest
     void waitsForTheNodeThatContinuesIntoATrimmedWitness(long seed) {
         trimWitnessPastStandby(seed);
 
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(standby);
         assertNoPromotion();
 
         westReplica.start();
         cluster.runFor(2_000);
-        awaitPromotionAfter(() -> operator.forceFailover(westReplica, SPARE_WITNESS_GROUP));
+        awaitPromotionAfter(() -> forceFailoverWithSurvivor(westReplica));
         awaitPaymentOfWitnessedPayout();
     }
 
@@ -159,7 +207,7 @@ class ForcedSelectionTest extends ForcedScenario {
     void discardsATrimmedWitnessOnRequest(long seed) {
         trimWitnessPastStandby(seed);
 
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
 
         setBankConnected(true);
         confirmAndSignOff();
@@ -173,7 +221,7 @@ class ForcedSelectionTest extends ForcedScenario {
     void recoversThePayoutsOfATrimmedWitnessWithoutTheRecordsBeforeThem() {
         trimWitnessPastStandby(2);
 
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
         setBankConnected(true);
         confirmAndSignOff();
 
@@ -200,7 +248,12 @@ class ForcedSelectionTest extends ForcedScenario {
         eastReplica.start();
         cluster.runFor(3_000);
 
-        operator.forceFailover(eastReplica, SPARE_WITNESS_GROUP);
+        operator.forceFailover(
+                eastReplica,
+                SPARE_WITNESS_GROUP,
+                Stream.concat(Stream.of(getEastWitness().getName()), listOtherEastWitnesses().stream())
+                        .toList(),
+                results::add);
         assertNoPromotion();
 
         setBankConnected(true);
@@ -225,7 +278,7 @@ class ForcedSelectionTest extends ForcedScenario {
     void copiesFromTheOldGroupAfterAnUnfinishedForcedCandidacy(long seed) {
         keepPayoutAtOneWitness(seed);
         cluster.runFor(3_000);
-        operator.forceFailover(westReplica, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(westReplica);
         cluster.runFor(1_000);
         westReplica.crash();
         cluster.runFor(3_000);
@@ -248,7 +301,7 @@ class ForcedSelectionTest extends ForcedScenario {
         standby.start();
         cluster.runFor(3_000);
 
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
+        awaitPromotionAfter(() -> operator.forceFailoverAsAdvised(standby, SPARE_WITNESS_GROUP));
 
         confirmAndSignOff();
         awaitReceipts(List.of(writePayout()));
@@ -315,7 +368,7 @@ class ForcedSelectionTest extends ForcedScenario {
         cluster.runFor(5_000);
         survivor.crash();
 
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(standby);
 
         assertOrdinaryRecovery();
     }
@@ -337,39 +390,15 @@ class ForcedSelectionTest extends ForcedScenario {
     }
 
     @SeededTest
-    void takesNoEpochIfTheGroupToInstallStopsDuringTheWaitForASurvivor(long seed) {
-        Machine survivor = forceFailoverWhileASurvivorIsStopped(seed);
-
-        getSpareWitnesses().forEach(Machine::crash);
-        cluster.runFor(3_000);
-        survivor.start();
-
-        assertOrdinaryRecovery();
-    }
-
-    @SeededTest
-    void dropsAWaitingForcedRequestForALaterRequest(long seed) {
-        Machine survivor = forceFailoverWhileASurvivorIsStopped(seed);
-
-        operator.failOver(standby);
-        cluster.runFor(1_000);
-        survivor.start();
-
-        assertOrdinaryRecovery();
-    }
-
-    /** Returns the stopped witness, for which the accepted request waits. */
-    private Machine forceFailoverWhileASurvivorIsStopped(long seed) {
+    void takesNoEpochWhenASurvivorReturnsAfterTheRefusal(long seed) {
         writePayoutInEastOnly(seed);
-        Machine survivor = getEastWitness();
-        cluster.getMachines(Site.EAST).stream()
-                .filter(machine -> !machine.equals(survivor))
-                .forEach(Machine::crash);
-        cluster.runFor(5_000);
-        survivor.crash();
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        cluster.getMachines(Site.EAST).forEach(Machine::crash);
+        forceFailoverWithSurvivor(standby);
         cluster.runFor(4_000);
-        return survivor;
+
+        getEastWitness().start();
+
+        assertOrdinaryRecovery();
     }
 
     private List<Machine> getSpareWitnesses() {
@@ -380,7 +409,7 @@ class ForcedSelectionTest extends ForcedScenario {
     void reportsAForcedEpochWithoutAPrimary(long seed) {
         keepPayoutAtOneWitness(seed);
         cluster.runFor(3_000);
-        operator.forceFailover(westReplica, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(westReplica);
         cluster.runFor(1_400);
         westReplica.crash();
 
@@ -400,10 +429,10 @@ class ForcedSelectionTest extends ForcedScenario {
         restart(survivor);
         cluster.runFor(5_000);
 
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(standby);
         assertNoPromotion();
 
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
         setBankConnected(true);
         confirmAndSignOff();
     }
@@ -436,10 +465,10 @@ class ForcedSelectionTest extends ForcedScenario {
             cluster.runFor(5_000);
         }
 
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        forceFailoverWithSurvivor(standby);
         assertNoPromotion();
 
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
+        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
         setBankConnected(true);
         confirmAndSignOff();
     }
@@ -460,7 +489,7 @@ class ForcedSelectionTest extends ForcedScenario {
         cluster.runFor(8_000);
         survivor.crash();
 
-        assertRefusesForcedFailover();
+        assertRefusesForcedFailover(Defect.SILENT);
     }
 
     @Test
@@ -471,82 +500,89 @@ class ForcedSelectionTest extends ForcedScenario {
         survivor.start();
         cluster.runFor(8_000);
 
-        assertRefusesForcedFailover();
+        assertRefusesForcedFailover(Defect.OTHER_STORE);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Damage in a journal's last write cannot be told from a torn write",
-            withExceptions = AssertionError.class)
-    void discardsTheDamagedLastWriteOfACrashedWitnessOnlyOnRequest() {
-        runSetUp(() -> {
-            startWithOneRegion(2, 1);
-            setBankConnected(false);
-            stallReplication();
-            cluster.runFor(1_000);
-            witnessedKey = writePayout();
-            Machine survivor = getEastWitness();
-            survivor.crash();
-            destroyEastExcept(survivor);
-            flipBit(survivor, witnessedKey);
-            survivor.start();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void discardsTheDamagedLastWriteOfACrashedWitnessOnlyOnRequest(int startCount) {
+        startWithOneRegion(2, 1);
+        setBankConnected(false);
+        stallReplication();
+        cluster.runFor(1_000);
+        witnessedKey = writePayout();
+        Machine survivor = getEastWitness();
+        survivor.crash();
+        destroyEastExcept(survivor);
+        flipBit(survivor, witnessedKey);
+        for (int i = 0; i < startCount; i++) {
+            restart(survivor);
             cluster.runFor(5_000);
-        });
+        }
 
-        assertRefusesForcedFailover();
+        assertRefusesForcedFailover(Defect.LAST_WRITE_DISCARDED);
     }
 
     @Test
     void copiesFromAWitnessThatFirstAnswersDuringTheCandidacy() {
         Machine survivor = keepPayoutAtOneWitness(2);
 
-        awaitPromotionAfter(() -> forceFailoverBeforeFirstAnswerOf(survivor));
+        awaitPromotionAfter(() ->
+                forceFailoverBeforeFirstAnswerOf(survivor, () -> operator.forceFailover(standby, SPARE_WITNESS_GROUP)));
 
         assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
         awaitPaymentOfWitnessedPayout();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the check before the candidacy looks for a damaged last chunk",
-            withExceptions = AssertionError.class)
     void discardsADamagedWitnessThatFirstAnswersDuringTheCandidacyOnlyOnRequest() {
-        runSetUp(() -> {
-            Machine survivor = keepPayoutAtOneWitness(2);
-            flipBit(survivor, witnessedKey);
-            forceFailoverBeforeFirstAnswerOf(survivor);
-        });
+        Machine survivor = keepPayoutAtOneWitness(2);
+        flipBit(survivor, witnessedKey);
 
-        assertStartsNoEpoch();
+        forceFailoverBeforeFirstAnswerOf(survivor, () -> forceFailoverWithSurvivor(standby));
+
+        assertStartsNoEpochWithoutWaiver(Defect.NOT_READMITTED);
     }
 
-    /** Restarts {@code survivor}, and holds its packets until the request has passed the check before the candidacy. */
-    private void forceFailoverBeforeFirstAnswerOf(Machine survivor) {
+    /** Restarts {@code survivor}, and holds its packets until {@code request} has had its first check. */
+    private void forceFailoverBeforeFirstAnswerOf(Machine survivor, Runnable request) {
         PacketFilter delay = network.holdPackets(packet -> packet.involves(survivor.getName()));
         restart(survivor);
         cluster.runFor(5_000);
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
+        request.run();
         cluster.runFor(900);
         delay.remove();
     }
 
-    /** Expects that a request without {@code discard_witness_records} starts no epoch. Afterward one has started in any case. */
-    private void assertRefusesForcedFailover() {
-        operator.forceFailover(standby, SPARE_WITNESS_GROUP);
-        assertStartsNoEpoch();
+    /** Waives the witnesses of east, except the one that the tests keep. */
+    private void forceFailoverWithSurvivor(Machine target) {
+        operator.forceFailover(target, SPARE_WITNESS_GROUP, listOtherEastWitnesses(), results::add);
     }
 
-    private void assertStartsNoEpoch() {
+    private List<String> listOtherEastWitnesses() {
+        return cluster.getMachines(ProcessKind.WITNESS).stream()
+                .filter(witness -> witness.getSite() == Site.EAST && !witness.equals(getEastWitness()))
+                .map(Machine::getName)
+                .toList();
+    }
+
+    private void assertRefusesForcedFailover(Defect expected) {
+        forceFailoverWithSurvivor(standby);
+        assertStartsNoEpochWithoutWaiver(expected);
+    }
+
+    /** Expects that the last request starts no epoch, and that one with the waivers of its refusal does. */
+    private void assertStartsNoEpochWithoutWaiver(Defect expected) {
         cluster.runFor(TIMEOUT_MS);
-        long epoch = getModel().getEpoch();
-        runSetUp(() -> {
-            if (epoch == 1) {
-                awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP, true));
-            }
-            setBankConnected(true);
-            confirmAndSignOff();
-        });
-        assertThat(epoch).as("epoch after the first request").isEqualTo(1);
+        assertThat(getModel().getEpoch()).as("epoch after the first request").isEqualTo(1);
+
+        awaitPromotionAfter(() -> operator.forceFailover(
+                standby, SPARE_WITNESS_GROUP, results.getLast().getLostWitnessesList(), results::add));
+        assertThat(getNewestLedger().getStart().getSourcesList())
+                .extracting(RecoverySource::getName, RecoverySource::getDefect)
+                .contains(tuple(getEastWitness().getName(), expected));
+        setBankConnected(true);
+        confirmAndSignOff();
     }
 
     private void writePayoutInEastOnly(long seed) {

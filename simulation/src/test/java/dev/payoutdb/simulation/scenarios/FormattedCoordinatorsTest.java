@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -142,18 +143,19 @@ class FormattedCoordinatorsTest extends ForcedScenario {
     }
 
     @SeededTest
-    void switchesOverAtTheSecondRequestWhileTheAbandonedWitnessesAreSilent(long seed) {
+    void switchesOverWhileTheAbandonedWitnessesAreSilentOnceTheirSiteIsDeclaredLost(long seed) {
         String key = forceFailoverAndWrite(seed);
         formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
         // It forgets the coordinators' earlier record.
         restart(westReplica);
         cluster.runFor(OBSERVATION_MS);
 
-        awaitPromotionAfter(() -> {
-            operator.switchOver(0, westReplica.getName());
-            cluster.runFor(15_000);
-            operator.switchOver(0, westReplica.getName());
-        });
+        operator.switchOver(0, westReplica.getName());
+        assertNoPromotion();
+        operator.declareSite(Site.EAST, true);
+        cluster.runFor(3_000);
+
+        awaitPromotionAfter(() -> operator.switchOver(0, westReplica.getName()));
 
         assertForcedHistoryContinues(key);
     }
@@ -163,8 +165,15 @@ class FormattedCoordinatorsTest extends ForcedScenario {
         String key = forceFailoverAndWrite(seed);
         formatCoordinators(cluster.getMachines(ProcessKind.COORDINATOR));
 
-        awaitPromotionAfter(
-                () -> cluster.getNodes(0).stream().filter(Machine::isRunning).forEach(Scenario::restart));
+        cluster.getNodes(0).stream().filter(Machine::isRunning).forEach(Scenario::restart);
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(standby.listConditionCodes()).contains("candidacy_blocked");
+
+        awaitPromotionAfter(() -> operator.declareSite(Site.EAST, true));
+
+        assertThat(getNewestLedger().getStart().getSourcesList())
+                .hasSize(3)
+                .allMatch(source -> source.getDefect() == RecoverySource.Defect.SITE_DECLARED_LOST);
 
         assertThat(getNewestLedger().isForced()).isFalse();
         assertForcedHistoryContinues(key);

@@ -177,7 +177,6 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A silent initial group only delays a candidacy", withExceptions = AssertionError.class)
     void keepsTheOldPrimaryOutAfterAForcedFailoverBackToTheInitialGroup() {
         runSetUp(() -> {
             startWithOneRegion(SEED, 1);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.runtime.Disk;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.storage.log.LogStore.VerificationStep;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class JournalLogStore implements LogStore {
     private final JournalShardLog.Context context;
     private final Map<Integer, JournalShardLog> logs = new TreeMap<>();
     private final boolean openedWithDamage;
+    private final boolean discardedLastWrite;
     private long nextIndexFileAddress;
 
     private JournalLogStore(Disk disk, EventLoop loop, long segmentBytes, long denseRunCount, SegmentSet segments) {
@@ -36,7 +38,9 @@ public final class JournalLogStore implements LogStore {
         this.segments = segments;
         damage = new JournalDamage(segments);
         indexFile = new IndexFile(disk);
-        long endAddress = new SegmentOpener(disk, segments, damage).openSegments(loop.nanoTime());
+        SegmentOpener opener = new SegmentOpener(disk, segments, damage);
+        long endAddress = opener.openSegments(loop.nanoTime());
+        discardedLastWrite = opener.hasDiscardedBytes();
         Collection<ShardReplay> replays =
                 new JournalRecovery(segments, damage, denseRunCount).replaySegments(indexFile, endAddress);
         journal = new Journal(disk, loop, segmentBytes, segments, endAddress, new SegmentStart());
@@ -132,6 +136,11 @@ public final class JournalLogStore implements LogStore {
     @Override
     public long getDamageCount() {
         return damage.getCount();
+    }
+
+    @Override
+    public boolean hasDiscardedLastWrite() {
+        return discardedLastWrite;
     }
 
     @Override

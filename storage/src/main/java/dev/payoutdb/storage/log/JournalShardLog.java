@@ -121,13 +121,6 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
         return inexact;
     }
 
-    @Override
-    public boolean mayHaveLostLastChunks() {
-        int runCount = index.getRunCount();
-        return skippedEndAddress > 0
-                && (runCount == 0 || index.getRun(runCount - 1).address() < skippedEndAddress);
-    }
-
     /** Records that the replay skipped unreadable entries before {@code address}, also if a later checkpoint has made it exact. */
     void setSkippedEndAddress(long address) {
         skippedEndAddress = address;

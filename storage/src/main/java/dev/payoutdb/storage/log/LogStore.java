@@ -42,6 +42,9 @@ public interface LogStore extends AutoCloseable {
     /** Returns how many damaged ranges were found since the store was opened. */
     long getDamageCount();
 
+    /** Returns whether the open erased bytes after the last complete entry. A torn write and a damaged one look alike there. */
+    boolean hasDiscardedLastWrite();
+
     /**
      * Accepts the present state of every log as exact, and overwrites the invalid bytes of the damaged files if every
      * damaged chunk has been replaced or removed.

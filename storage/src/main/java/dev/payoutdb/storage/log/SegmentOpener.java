@@ -21,6 +21,7 @@ final class SegmentOpener {
     private final SegmentSet segments;
     private final JournalDamage damage;
     private long baseSalt;
+    private boolean discardedBytes;
 
     SegmentOpener(Disk disk, SegmentSet segments, JournalDamage damage) {
         this.disk = disk;
@@ -51,6 +52,7 @@ final class SegmentOpener {
                 SegmentTail tail = SegmentTail.scanSegment(segment);
                 if (!tail.hasEndMarker()) {
                     saltFile.writeIfDifferent(segment.getHeader().getBaseSalt());
+                    discardedBytes = tail.hasBytesAfterEnd();
                     long endOffset = tail.makeDurable(header.isEmpty());
                     if (endOffset == segment.getHeader().getSize() && segment.getStartAddress() > 0) {
                         // The previous process may have stopped between creating this segment and closing that one.
@@ -61,6 +63,11 @@ final class SegmentOpener {
                 }
             }
         }
+    }
+
+    /** Returns whether {@link #openSegments} erased bytes that followed the last complete entry. */
+    boolean hasDiscardedBytes() {
+        return discardedBytes;
     }
 
     private NavigableMap<Long, Optional<SegmentHeader>> readHeaders() {

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 
 /** Finds where the entries of a segment end, when no following header says so. */
 final class SegmentTail implements SegmentScanner.Visitor {
+    private static final int BLOCK_BYTES = 64 << 10;
+
     private final Segment segment;
     private final long fileSize;
     private final SegmentScanner scanner;
@@ -61,6 +63,20 @@ final class SegmentTail implements SegmentScanner.Visitor {
     /** Returns the length of a segment that has a successor. Without its end marker, any of its bytes may have been entries. */
     long getClosedLength() {
         return hasEndMarker ? endOffset : Math.max(fileSize, lastEntryEndOffset + Entry.HEADER_BYTES);
+    }
+
+    /** Returns whether anything but the zeros of the reserve follows the valid entries. */
+    boolean hasBytesAfterEnd() {
+        ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+        ByteBuffer zeros = ByteBuffer.allocate(BLOCK_BYTES);
+        for (long offset = endOffset; offset < fileSize; offset += BLOCK_BYTES) {
+            int length = (int) Math.min(BLOCK_BYTES, fileSize - offset);
+            segment.readBytes(offset, block.clear().limit(length));
+            if (!block.rewind().equals(zeros.limit(length))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Prepares the newest segment for further writes, and returns the offset of the next one. */

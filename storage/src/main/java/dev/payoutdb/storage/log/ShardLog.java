@@ -45,12 +45,6 @@ public interface ShardLog {
     boolean mayHaveLostChanges();
 
     /**
-     * Returns whether the journal had unreadable entries at its open that follow this log's last chunk, and so may have been
-     * later chunks. A change of the metadata does not end this. The result is valid only until the chunks change.
-     */
-    boolean mayHaveLostLastChunks();
-
-    /**
      * Marks as damaged the chunks without bodies in {@code (afterPosition, endPosition]} that precede entries which the open could not read.
      * Those entries may have been their replacements.
      */

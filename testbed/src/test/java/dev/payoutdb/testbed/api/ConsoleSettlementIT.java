@@ -73,9 +73,14 @@ class ConsoleSettlementIT {
                     .put("witness_group", "0-spare")
                     .put("statement", "East is destroyed")
                     .put("reason", "Region loss");
-            api.operator
-                    .post("/v1/shards/" + shard.get("shard") + "/failover", request)
-                    .expectStatus(200);
+            String path = "/v1/shards/" + shard.get("shard") + "/failover";
+            request.set(
+                    "lost_witnesses",
+                    api.operator
+                            .post(path, request)
+                            .expectProblem(409, "precondition_failed")
+                            .get("lost_witnesses"));
+            api.operator.post(path, request).expectStatus(200);
         }
     }
 }

@@ -109,6 +109,8 @@ class FailoverIT extends AbstractClusterTest {
                                 true,
                                 "witness_group",
                                 "0-spare",
+                                "lost_witnesses",
+                                List.of("witness-0-east-0", "witness-0-east-1", "witness-0-east-2"),
                                 "statement",
                                 "east is destroyed",
                                 "reason",

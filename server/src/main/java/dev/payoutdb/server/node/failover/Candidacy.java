@@ -46,9 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class Candidacy {
     private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
 
-    /** How long a forced candidacy waits for a surviving witness. A router waits 30 s for the promotion. */
-    static final long SURVIVOR_TIMEOUT_MS = 20_000;
-
     /**
      * What the failure detector knew.
      *
@@ -58,8 +55,7 @@ public final class Candidacy {
      * @param offeredEpoch in a switchover, the epoch whose primary offered its role
      * @param epochStart the epoch start, so far without its replay position
      * @param survey the latest statuses of the witnesses, by name
-     * @param survivors the last statuses of the witnesses that have outlived the primary, by name
-     * @param discardsWitnessRecords see {@link PromotionPlan}
+     * @param lostWitnesses see {@link PromotionPlan}
      * @param earlierAnswers the answers to the check of a forced request
      * @param grantTimeout shared by this node's candidacies
      */
@@ -70,8 +66,7 @@ public final class Candidacy {
             long offeredEpoch,
             EpochStart epochStart,
             Map<String, WitnessStatus> survey,
-            Map<String, WitnessStatus> survivors,
-            boolean discardsWitnessRecords,
+            List<String> lostWitnesses,
             EarlierAnswers earlierAnswers,
             GrantTimeout grantTimeout) {}
 
@@ -199,10 +194,8 @@ public final class Candidacy {
         recordProgress();
         sendSeals();
         if (isForced()) {
-            long deadlineMs = context.getMonotonicMs() + SURVIVOR_TIMEOUT_MS;
-            scope.schedule(
-                    Recovery.FORCED_SURVEY_MS - inputs.earlierAnswers().waitedMs(),
-                    () -> selectReachableLog(deadlineMs));
+
+            scope.schedule(Recovery.FORCED_SURVEY_MS - inputs.earlierAnswers().waitedMs(), this::selectReachableLog);
         }
     }
 
@@ -287,42 +280,47 @@ public final class Candidacy {
                     witness,
                     context.createMessage()
                             .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
-                    SURVIVOR_TIMEOUT_MS,
+                    Recovery.FORCED_SURVEY_MS,
                     reply -> unsealedStatuses.put(witness, reply.getWitnessStatus()),
                     () -> {});
         }
     }
 
-    /** Without a seal quorum, copies the reachable log. It waits until {@code deadlineMs} for a silent witness that has more. */
-    private void selectReachableLog(long deadlineMs) {
+    /** Without a seal quorum, copies the reachable log. */
+    private void selectReachableLog() {
         inputs.earlierAnswers().statuses().forEach(unsealedStatuses::putIfAbsent);
         inputs.earlierAnswers().nodeLogs().forEach(nodeLogs::putIfAbsent);
         Map<String, WitnessStatus> statuses = new TreeMap<>(unsealedStatuses);
         statuses.putAll(sealed);
         ForcedSelection selection = new ForcedSelection(context, statuses, nodeLogs);
-        Optional<String> omittedNode = selection.describeOmittedNode();
-        if (omittedNode.isPresent()) {
-            failCandidacy(omittedNode.get());
+        Optional<String> refusal = selection.describeOmittedNode().or(() -> recordSources(statuses, selection));
+        if (refusal.isPresent()) {
+            failCandidacy(refusal.get());
             return;
         }
-        boolean haveSurvivorsAnswered =
-                statuses.keySet().containsAll(inputs.survivors().keySet());
-        inputs.survivors().forEach(statuses::putIfAbsent);
-        Optional<String> omission = selection.describeOmittedWitness(statuses);
-        if (omission.isEmpty() || inputs.discardsWitnessRecords()) {
-            List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
-            sources.addAll(selection.getSources().stream()
-                    .filter(source -> sources.stream()
-                            .noneMatch(fenced -> fenced.name().equals(source.name())
-                                    && fenced.log().equals(source.log())))
-                    .toList());
-            copyGap(selection.getLog(), sources);
-        } else if (haveSurvivorsAnswered || context.getMonotonicMs() >= deadlineMs) {
-            failCandidacy(omission.get());
-        } else {
-            recordProgress();
-            scope.schedule(Recovery.RESEND_INTERVAL_MS, () -> selectReachableLog(deadlineMs));
+        List<CopyPlan.Source> sources = new ArrayList<>(getWitnessSources());
+        sources.addAll(selection.getSources().stream()
+                .filter(source -> sources.stream()
+                        .noneMatch(fenced -> fenced.name().equals(source.name())
+                                && fenced.log().equals(source.log())))
+                .toList());
+        copyGap(selection.getLog(), sources);
+    }
+
+    /** Names the sources in the epoch start, and returns the refusal if one is neither verified nor waived. */
+    private Optional<String> recordSources(Map<String, WitnessStatus> statuses, ForcedSelection selection) {
+        epochStart.setWitnessGroup(
+                context.resolveWitnessGroup(inputs.shardRecord().getWitnessGroup()));
+        if (epochStart.getTrigger() != PromotionTrigger.OPERATOR_REQUEST) {
+            // The operator has restored a backup, which starts only on empty witnesses.
+            return selection.listOmittedWitnesses().stream()
+                    .findFirst()
+                    .map("witness=%s has later records than the backup"::formatted);
         }
+        ForcedSources sources = new ForcedSources(
+                context, inputs.oldWitnessGroup(), inputs.shardRecord().getMembership(), statuses, selection);
+        epochStart.addAllSources(sources.toList());
+        return sources.describeMissingWaivers(inputs.lostWitnesses());
     }
 
     private void copyGap(LogSummary selected, List<CopyPlan.Source> sources) {

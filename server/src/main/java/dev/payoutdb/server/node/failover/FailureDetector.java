@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.failover;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.FollowerReport;
@@ -43,8 +44,6 @@ public final class FailureDetector {
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
     private static final long PREPARATION_LIFETIME_MS = 500;
-    /** The wait for silent witness groups outlasts a switchover's attempt, so the survey goes on for a later one. */
-    private static final long GROUP_SURVEY_LIFETIME_MS = 300_000;
     /** How long a witness's notice keeps the survey running. By then the follower suspects a dead primary by itself. */
     private static final long NOTICE_LIFETIME_MS = 500;
 
@@ -88,11 +87,11 @@ public final class FailureDetector {
     private final GrantTimeout grantTimeout = new GrantTimeout();
 
     private @Nullable PromotionPlan requestedPlan;
-    private @Nullable ForcedPrecheck precheck;
+
     private Candidacy.EarlierAnswers precheckAnswers = Candidacy.EarlierAnswers.NONE;
     private long requestDeadlineMs;
     private long preparedAtMs = ShardContext.NEVER_MS;
-    private long groupsAwaitedAtMs = ShardContext.NEVER_MS;
+
     private long requestedEpoch;
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean behindEvidence;
@@ -132,20 +131,17 @@ public final class FailureDetector {
         pollIfSuspected();
     }
 
-    /** Handles an operator's request for a failover from {@code epoch}. {@code onReply} gets the refusal, if any. */
-    public void requestFailover(PromotionPlan plan, long epoch, Consumer<Optional<String>> onReply) {
-        if (precheck != null) {
-            precheck.markSuperseded();
-        }
+    /** Handles an operator's request for a failover from {@code epoch}. */
+    public void requestFailover(PromotionPlan plan, long epoch, Consumer<AdminResult> onReply) {
         if (plan.isForced()) {
-            precheck = new ForcedPrecheck(context, scope, survey, plan, host.getKnownEpoch(), onReply, answers -> {
-                precheckAnswers = answers;
-                requestPromotion(plan, epoch);
-            });
-            precheck.queryLogs();
+            new ForcedPrecheck(context, scope, survey, plan, onReply, answers -> {
+                        precheckAnswers = answers;
+                        requestPromotion(plan, epoch);
+                    })
+                    .queryLogs();
         } else {
             requestPromotion(plan, epoch);
-            onReply.accept(Optional.empty());
+            onReply.accept(AdminResult.getDefaultInstance());
         }
     }
 
@@ -179,7 +175,7 @@ public final class FailureDetector {
 
     /** Takes in the report that another follower sends to all nodes while it suspects the primary. */
     public void receiveFollowerReport(String node, FollowerReport report) {
-        survey.observeNode(node, report.getDurable().getEpoch());
+
         peerPoints.recordReport(node, report);
     }
 
@@ -208,8 +204,8 @@ public final class FailureDetector {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
         if (survey.hasCurrentRecord() && !survey.listAwaitedGroups().isEmpty()) {
-            groupsAwaitedAtMs = preparedAtMs;
-            return Optional.of("it cannot tell yet which witness group is in use, so try again in 15 s");
+
+            return Optional.of("it cannot tell yet which witness group is in use");
         }
         if (survey.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
@@ -223,8 +219,7 @@ public final class FailureDetector {
     }
 
     private boolean isPreparing() {
-        return context.getMonotonicMs() - preparedAtMs <= PREPARATION_LIFETIME_MS
-                || context.getMonotonicMs() - groupsAwaitedAtMs <= GROUP_SURVEY_LIFETIME_MS;
+        return context.getMonotonicMs() - preparedAtMs <= PREPARATION_LIFETIME_MS;
     }
 
     /** Starts no further candidacy, because the process is about to stop. */
@@ -240,9 +235,7 @@ public final class FailureDetector {
 
     private void pollIfSuspected() {
         dropExpiredRequest();
-        if (isPrimarySuspected()) {
-            survey.pollRestartedWitnesses(context.getMonotonicMs() - unsuspectedAtMs, host.getKnownEpoch());
-        } else {
+        if (!isPrimarySuspected()) {
             unsuspectedAtMs = context.getMonotonicMs();
             peerPoints.clearPoints();
         }
@@ -250,10 +243,6 @@ public final class FailureDetector {
             survey.poll();
         } else {
             behindEvidence = false;
-            if (host.isFollower() && context.getMonotonicMs() >= notBeforeMs + REQUEST_LIFETIME_MS) {
-                // The primary is back. After a failed candidacy, a follower only needs time to suspect it again.
-                survey.clearSurvivors();
-            }
             catchUp.stop();
         }
     }
@@ -324,7 +313,7 @@ public final class FailureDetector {
 
     private boolean isWitnessGroupKnown() {
         List<String> groups = survey.listAwaitedGroups();
-        if (!groups.isEmpty() && survey.getOtherGroupPollMs() >= WARNING_DELAY_MS) {
+        if (!groups.isEmpty() && survey.haveOtherGroupsHadTime()) {
             preconditions.reportAwaitedGroups(groups);
         }
         return groups.isEmpty();
@@ -502,6 +491,9 @@ public final class FailureDetector {
                 .setTimeline(RecoveryTimeline.newBuilder()
                         .setLastHeartbeatAtMs(nowMs - silenceMs)
                         .setDetectedAtMs(nowMs));
+        if (!plan.isForced()) {
+            start.addAllSources(survey.listWaivedWitnesses());
+        }
         if (plan.trigger() == PromotionTrigger.OPERATOR_REQUEST) {
             start.setSetPinned(!context.isInPreferredSite(context.getName()));
         }
@@ -512,8 +504,7 @@ public final class FailureDetector {
                 plan.cause() == PromotionCause.SWITCHOVER ? requestedEpoch : 0,
                 restores.addRestore(start.build(), plan),
                 survey.getStatusesByWitness(),
-                survey.getSurvivors(host.getKnownEpoch()),
-                plan.discardsWitnessRecords(),
+                plan.lostWitnesses(),
                 plan.isForced() && plan.trigger() == PromotionTrigger.OPERATOR_REQUEST
                         ? precheckAnswers
                         : Candidacy.EarlierAnswers.NONE,

@@ -113,34 +113,12 @@ final class ForcedSelection {
                                 .formatted(entry.getKey(), entry.getValue().getEndPosition(), context.getName()));
     }
 
-    /** Returns an explanation for the operator if the selection omits the records of a witness in {@code statuses}. */
-    Optional<String> describeOmittedWitness(Map<String, WitnessStatus> statuses) {
-        return listSources(statuses).stream()
-                .filter(source -> omitsRecordsOf(source.log()))
-                .max(Comparator.comparing(CopyPlan.Source::log, LogSummaries.BY_END))
-                .map(source ->
-                        "witness=%s has records through %s, but node=%s can continue its log only through %s. Make that witness and the shard's other nodes reachable, check that the witness's volume is mounted, and force the failover to the node that is furthest ahead. If that is impossible, add --discard-witness-records (discard_witness_records in the API), which loses those records."
-                                .formatted(
-                                        source.name(),
-                                        describeEnd(source.log()),
-                                        context.getName(),
-                                        describeEnd(selected)));
-    }
-
-    /** Returns an explanation for the operator if a witness may have lost its last records. {@code logStatuses} answer {@code log_only} queries. */
-    Optional<String> describeShortenedWitness(Map<String, WitnessStatus> logStatuses) {
-        long forcedEpoch = context.getState().getLedgers().getForcedEpoch();
-        return logStatuses.entrySet().stream()
-                .filter(entry -> entry.getValue().getEmptySinceReadmission()
-                        && SealQuorum.isCurrent(entry.getValue(), forcedEpoch))
-                .findFirst()
-                .map(entry ->
-                        "witness=%s has a damaged journal, and may have had records after the last one that it can read. node=%s can continue the log through %s. Make the shard's other witnesses and nodes reachable. Then, or if that is impossible, add --discard-witness-records (discard_witness_records in the API), which loses any records that only that witness had."
-                                .formatted(entry.getKey(), context.getName(), describeEnd(selected)));
-    }
-
-    private static String describeEnd(LogSummary log) {
-        return "position=%d of epoch=%d"
-                .formatted(log.getEndPosition(), LogSummaries.getEpochAt(log, log.getEndPosition()));
+    /** Returns the witnesses whose later records the selection omits. */
+    List<String> listOmittedWitnesses() {
+        return sources.stream()
+                .filter(source -> !nodeLogs.containsKey(source.name()) && omitsRecordsOf(source.log()))
+                .map(CopyPlan.Source::name)
+                .distinct()
+                .toList();
     }
 }

@@ -46,6 +46,11 @@ final class MemberStatuses {
                         .keySet());
     }
 
+    /** Returns whether the witness runs on a member's store, and not on an earlier copy of it. */
+    boolean hasRegisteredStore(WitnessStatus status) {
+        return !status.getReplaced() && findStoreMember(status).isPresent() && !isOutdated(status);
+    }
+
     private boolean isMember(WitnessStatus status) {
         return Memberships.findMember(status.getMembership(), status.getIncarnation())
                 .filter(membership.getMembersList()::contains)

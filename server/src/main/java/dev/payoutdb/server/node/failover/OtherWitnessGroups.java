@@ -1,10 +1,11 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.LogSummary;
+import dev.payoutdb.core.proto.LogSummaryQuery;
 import dev.payoutdb.core.proto.WitnessQuery;
 import dev.payoutdb.core.proto.WitnessStatus;
-import dev.payoutdb.core.topology.ProcessKind;
-import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,11 @@ final class OtherWitnessGroups {
     private static final long MAX_AGE_MS = 2_000;
     private static final int WITNESS_QUORUM = 2;
 
+    /** A running witness answers within this time, so that nothing which stands in for its answer overtakes it. */
+    private static final long ANSWER_TIME_MS = 1_000;
+
+    private record NodeAnswer(LogSummary log, long askedAtMs) {}
+
     private final ShardContext context;
     private final Scope scope;
     private final BiConsumer<String, WitnessStatus> onStatus;
@@ -27,6 +33,7 @@ final class OtherWitnessGroups {
     /** When each witness's last answered query was sent. */
     private final Map<String, Long> answeredAtMs = new TreeMap<>();
 
+    private final Map<String, NodeAnswer> nodeAnswers = new TreeMap<>();
     private long firstAskedAtMs;
     private long lastAskedAtMs = ShardContext.NEVER_MS;
 
@@ -37,14 +44,25 @@ final class OtherWitnessGroups {
         this.onStatus = onStatus;
     }
 
-    /** Asks the witnesses outside {@code ownGroup}, unless it has just done so. */
+    /** Asks the witnesses outside {@code ownGroup} and the other nodes, unless it has just done so. */
     void pollWitnesses(String ownGroup) {
         long nowMs = context.getMonotonicMs();
-        if (nowMs - lastAskedAtMs < POLL_INTERVAL_MS) {
+        if (nowMs - lastAskedAtMs < POLL_INTERVAL_MS || listGroups(ownGroup).isEmpty()) {
             return;
         }
         firstAskedAtMs = nowMs - lastAskedAtMs > MAX_AGE_MS ? nowMs : firstAskedAtMs;
         lastAskedAtMs = nowMs;
+        for (String node : context.getPeerNodes()) {
+            scope.request(
+                    node,
+                    context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance()),
+                    MAX_AGE_MS,
+                    reply -> nodeAnswers.merge(
+                            node,
+                            new NodeAnswer(reply.getLogSummary(), nowMs),
+                            (old, latest) -> old.askedAtMs() > nowMs ? old : latest),
+                    () -> {});
+        }
         for (String group : listGroups(ownGroup)) {
             for (String witness : context.getWitnesses(group)) {
                 scope.request(
@@ -61,27 +79,45 @@ final class OtherWitnessGroups {
         }
     }
 
-    /** Returns how long the polls have gone on without a break. */
-    long getPollDurationMs() {
-        return lastAskedAtMs - firstAskedAtMs;
+    boolean haveHadTime() {
+        return lastAskedAtMs - firstAskedAtMs >= ANSWER_TIME_MS;
+    }
+
+    /** Returns the other nodes that may have had an epoch after {@code highestEpoch}. An empty one may have lost it. */
+    List<String> listUnverifiedNodes(long highestEpoch) {
+        return context.getPeerNodes().stream()
+                .filter(node -> {
+                    NodeAnswer answer = nodeAnswers.get(node);
+                    return answer == null
+                            || !isRecent(answer.askedAtMs())
+                            || answer.log().getEndPosition() == 0
+                            || LogSummaries.getEpochAt(
+                                            answer.log(), answer.log().getEndPosition())
+                                    > highestEpoch;
+                })
+                .toList();
     }
 
     /** Returns the groups beside {@code ownGroup} of which fewer than two witnesses have recently answered. */
     List<String> listSilentGroups(String ownGroup) {
-        long nowMs = context.getMonotonicMs();
         return listGroups(ownGroup).stream()
                 .filter(group -> context.getWitnesses(group).stream()
-                                .filter(witness ->
-                                        nowMs - answeredAtMs.getOrDefault(witness, ShardContext.NEVER_MS) <= MAX_AGE_MS)
+                                .filter(witness -> !isSilent(witness))
                                 .count()
                         < WITNESS_QUORUM)
                 .toList();
     }
 
+    boolean isSilent(String witness) {
+        return !isRecent(answeredAtMs.getOrDefault(witness, ShardContext.NEVER_MS));
+    }
+
+    private boolean isRecent(long timeMs) {
+        return context.getMonotonicMs() - timeMs <= MAX_AGE_MS;
+    }
+
     private List<String> listGroups(String ownGroup) {
-        return context.getTopology().getProcesses(ProcessKind.WITNESS).stream()
-                .map(ProcessSpec::witnessGroup)
-                .distinct()
+        return context.listWitnessGroups().stream()
                 .filter(group -> !group.equals(context.resolveWitnessGroup(ownGroup)))
                 .toList();
     }

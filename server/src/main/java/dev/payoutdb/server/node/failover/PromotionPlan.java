@@ -5,21 +5,22 @@ import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.ShardRecord;
+import java.util.List;
 
 /**
  * Why a node starts a candidacy.
  *
  * @param witnessGroup for a forced failover, the group to install, or empty for the present one
- * @param discardsWitnessRecords whether a forced failover goes on although a witness has later records that it cannot copy
+ * @param lostWitnesses the witnesses without which a forced failover goes on, if they cannot be verified or copied
  */
 public record PromotionPlan(
         PromotionCause cause,
         PromotionTrigger trigger,
         Attribution attribution,
         String witnessGroup,
-        boolean discardsWitnessRecords) {
+        List<String> lostWitnesses) {
     public PromotionPlan(PromotionCause cause, PromotionTrigger trigger, Attribution attribution, String witnessGroup) {
-        this(cause, trigger, attribution, witnessGroup, false);
+        this(cause, trigger, attribution, witnessGroup, List.of());
     }
 
     /** Creates the plan for an operator's request. */
@@ -29,7 +30,7 @@ public record PromotionPlan(
                 PromotionTrigger.OPERATOR_REQUEST,
                 request.getAttribution(),
                 request.getForce() ? request.getWitnessGroup() : "",
-                request.getDiscardWitnessRecords());
+                request.getLostWitnessesList());
     }
 
     public static PromotionPlan createAutomatic(PromotionCause cause) {

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.ReadCluster;
+import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessQuery;
@@ -13,7 +14,6 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.FailureTimeouts;
-import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Memberships;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
@@ -31,16 +31,6 @@ final class Survey {
     private static final long COORDINATOR_POLL_INTERVAL_MS = 250;
     private static final long COORDINATOR_MAX_AGE_MS = 2_000;
 
-    /** How long silent witness groups delay a candidacy if the other nodes agree with the coordinators' record. */
-    private static final long OTHER_GROUP_TIMEOUT_MS = 10_000;
-
-    private static final long NODE_REPORT_MAX_AGE_MS = 2_000;
-
-    /** A witness that reports this much silence has not failed together with the primary. */
-    private static final long SURVIVOR_SILENCE_MS = 3_000;
-
-    private static final long LOG_POLL_INTERVAL_MS = 1_000;
-
     private static final long FORCED_EPOCH_TIMEOUT_MS = 10_000;
 
     private record Observation(WitnessStatus status, long askedAtMs, long receivedAtMs) {}
@@ -49,12 +39,11 @@ final class Survey {
     private final Scope scope;
     private final Runnable onAnswer;
     private final Map<String, Observation> observations = new TreeMap<>();
-    private final Map<String, WitnessStatus> survivors = new TreeMap<>();
+
     private final Map<String, Cancellable> timedQueries = new TreeMap<>();
     private ShardRecord shardRecord = ShardRecord.getDefaultInstance();
     private long coordinatorAskedAtMs = ShardContext.NEVER_MS;
     private long coordinatorAnsweredAtMs = ShardContext.NEVER_MS;
-    private long logsAskedAtMs = ShardContext.NEVER_MS;
 
     /** The highest promise that a witness had shown when a read through a quorum write began. */
     private long verifiedPromiseEpoch;
@@ -62,9 +51,6 @@ final class Survey {
     private long writeProbedAtMs = ShardContext.NEVER_MS;
     private long writeCompletedAtMs = ShardContext.NEVER_MS;
     private final OtherWitnessGroups otherGroups;
-
-    /** When each other node last reported a log without an epoch that this survey lacks. */
-    private final Map<String, Long> nodeAgreedAtMs = new TreeMap<>();
 
     private Set<String> lostSites = Set.of();
 
@@ -139,68 +125,12 @@ final class Survey {
     }
 
     void observeStatus(String witness, WitnessStatus status, long askedAtMs) {
-        if (status.getSilenceMs() >= SURVIVOR_SILENCE_MS) {
-            // In a survivor's status, the flag has the narrower meaning of a reply to a log_only query.
-            recordSurvivor(
-                    witness, status.toBuilder().clearEmptySinceReadmission().build());
-        }
         if (context.getWitnesses(shardRecord.getWitnessGroup()).contains(witness)) {
             observations.merge(
                     witness,
                     new Observation(status, askedAtMs, context.getMonotonicMs()),
                     (old, latest) -> old.askedAtMs() > latest.askedAtMs() ? old : latest);
         }
-    }
-
-    /**
-     * Looks for survivors among the witnesses that answer only a query for their log, as after a restart without their peers.
-     * They report neither a silence nor a promise, so this node's {@code suspectedMs} and {@code knownEpoch} take their place.
-     */
-    void pollRestartedWitnesses(long suspectedMs, long knownEpoch) {
-        if (suspectedMs < SURVIVOR_SILENCE_MS
-                || getRecentObservations().count() >= 2
-                || context.getMonotonicMs() - logsAskedAtMs < LOG_POLL_INTERVAL_MS) {
-            return;
-        }
-        logsAskedAtMs = context.getMonotonicMs();
-        for (String witness : context.getWitnesses(shardRecord.getWitnessGroup())) {
-            if (getRecentObservations().noneMatch(entry -> entry.getKey().equals(witness))) {
-                scope.request(
-                        witness,
-                        context.createMessage()
-                                .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
-                        SURVIVOR_SILENCE_MS,
-                        reply -> recordSurvivor(
-                                witness,
-                                reply.getWitnessStatus().toBuilder()
-                                        .setPromise(EpochGrant.newBuilder().setEpoch(knownEpoch))
-                                        .build()),
-                        () -> {});
-            }
-        }
-    }
-
-    /** Keeps the longer log of one epoch, because a witness may have started on a damaged or an unmounted disk. */
-    private void recordSurvivor(String witness, WitnessStatus status) {
-        survivors.merge(
-                witness,
-                status,
-                (old, latest) ->
-                        old.getPromise().getEpoch() >= latest.getPromise().getEpoch()
-                                        && LogSummaries.BY_END.compare(old.getLog(), latest.getLog()) > 0
-                                ? old
-                                : latest);
-    }
-
-    /** Returns the last statuses, however old, of the witnesses that have outlived the primary of {@code epoch} or a later one. */
-    Map<String, WitnessStatus> getSurvivors(long epoch) {
-        Map<String, WitnessStatus> statuses = new TreeMap<>(survivors);
-        statuses.values().removeIf(status -> status.getPromise().getEpoch() < epoch);
-        return statuses;
-    }
-
-    void clearSurvivors() {
-        survivors.clear();
     }
 
     /** Tells the witnesses that this process has outlived its {@code epoch}. */
@@ -280,41 +210,43 @@ final class Survey {
      * abandoned looks like one after a power cut, and the record from before it can survive in one coordinator.
      */
     List<String> listAwaitedGroups() {
-        SealAssumption assumption = SealQuorum.findAssumption(getStatuses(), getForcedEpoch());
-        boolean isStale = isRecordStale() && !isRecordRecovered;
-        if (assumption == SealAssumption.NEW_HISTORY
-                || (assumption == SealAssumption.NO_ASSUMPTION && !isStale && !isRecordRecovered)) {
+        if (!isGroupInDoubt()) {
             return List.of();
         }
         otherGroups.pollWitnesses(shardRecord.getWitnessGroup());
-        List<String> silentGroups = otherGroups.listSilentGroups(shardRecord.getWitnessGroup());
-        if (isStale || getOtherGroupPollMs() < OTHER_GROUP_TIMEOUT_MS) {
-            return silentGroups;
+        // The primary of a forgotten forced failover would be one of the other nodes.
+        boolean areNodesAccountedFor = (isRecordRecovered || !isRecordStale())
+                && otherGroups.haveHadTime()
+                && otherGroups.listUnverifiedNodes(getHighestEpoch()).stream()
+                        .allMatch(node -> lostSites.contains(context.getSite(node)));
+        return areNodesAccountedFor ? List.of() : otherGroups.listSilentGroups(shardRecord.getWitnessGroup());
+    }
+
+    private boolean isGroupInDoubt() {
+        SealAssumption assumption = SealQuorum.findAssumption(getStatuses(), getForcedEpoch());
+        return assumption != SealAssumption.NEW_HISTORY
+                && (assumption != SealAssumption.NO_ASSUMPTION || isRecordStale() || isRecordRecovered);
+    }
+
+    /** Returns the silent witnesses without which an unforced candidacy starts only because a site is declared lost. */
+    List<RecoverySource> listWaivedWitnesses() {
+        if (!isGroupInDoubt()
+                || otherGroups.listUnverifiedNodes(getHighestEpoch()).isEmpty()) {
+            return List.of();
         }
-        // A forced failover has abandoned the initial group, unless it is the one in use.
-        return mayNodeHaveLaterEpoch()
-                ? silentGroups.stream()
-                        .filter(group -> !group.equals(context.resolveWitnessGroup("")))
-                        .toList()
-                : List.of();
+        return otherGroups.listSilentGroups(shardRecord.getWitnessGroup()).stream()
+                .flatMap(group -> context.getWitnesses(group).stream())
+                .filter(otherGroups::isSilent)
+                .map(witness -> RecoverySource.newBuilder()
+                        .setName(witness)
+                        .setDefect(RecoverySource.Defect.SITE_DECLARED_LOST)
+                        .build())
+                .toList();
     }
 
-    void observeNode(String node, long durableEpoch) {
-        nodeAgreedAtMs.put(node, durableEpoch <= getHighestEpoch() ? context.getMonotonicMs() : ShardContext.NEVER_MS);
-    }
-
-    /** The primary of a forgotten forced failover would be one of the other nodes. */
-    private boolean mayNodeHaveLaterEpoch() {
-        long nowMs = context.getMonotonicMs();
-        return context.getPeerNodes().stream()
-                .filter(node -> !lostSites.contains(context.getSite(node)))
-                .anyMatch(node ->
-                        nowMs - nodeAgreedAtMs.getOrDefault(node, ShardContext.NEVER_MS) > NODE_REPORT_MAX_AGE_MS);
-    }
-
-    /** Returns how long the other witness groups have been asked. */
-    long getOtherGroupPollMs() {
-        return otherGroups.getPollDurationMs();
+    /** Returns whether the other witness groups have been asked for long enough that a running witness has answered. */
+    boolean haveOtherGroupsHadTime() {
+        return otherGroups.haveHadTime();
     }
 
     /** Returns whether a coordinator answers, with a record that is not known to be stale. */

@@ -126,6 +126,13 @@ public record ShardContext(
                 .toList();
     }
 
+    public List<String> listWitnessGroups() {
+        return getTopology().getProcesses(ProcessKind.WITNESS).stream()
+                .map(ProcessSpec::witnessGroup)
+                .distinct()
+                .toList();
+    }
+
     public String resolveWitnessGroup(String witnessGroup) {
         return witnessGroup.isEmpty() ? getTopology().getInitialWitnessGroup(shard) : witnessGroup;
     }

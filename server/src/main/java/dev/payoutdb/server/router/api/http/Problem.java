@@ -24,6 +24,7 @@ public final class Problem extends RuntimeException {
     private boolean outcomeUnknown;
     private long retryAfterMs;
     private List<Integer> unavailableShards = List.of();
+    private List<String> lostWitnesses = List.of();
 
     public Problem(ProblemCode code, String detail) {
         super(detail, null, false, false);
@@ -67,6 +68,13 @@ public final class Problem extends RuntimeException {
     @CanIgnoreReturnValue
     public Problem setUnavailableShards(List<Integer> shards) {
         unavailableShards = shards;
+        return this;
+    }
+
+    /** Sets the {@code lost_witnesses} with which a refused forced failover would go on. */
+    @CanIgnoreReturnValue
+    public Problem setLostWitnesses(List<String> witnesses) {
+        lostWitnesses = witnesses;
         return this;
     }
 
@@ -124,6 +132,9 @@ public final class Problem extends RuntimeException {
         }
         if (blocker != Blocker.NO_BLOCKER) {
             json.writeStringField("blocker", JsonValues.getLabel(blocker));
+        }
+        if (!lostWitnesses.isEmpty()) {
+            JsonValues.writeStrings(json, "lost_witnesses", lostWitnesses);
         }
         if (!unavailableShards.isEmpty()) {
             JsonValues.writeArray(json, "unavailable_shards", unavailableShards, (_, shard) -> json.writeNumber(shard));

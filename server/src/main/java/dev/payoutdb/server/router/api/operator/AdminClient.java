@@ -164,7 +164,9 @@ public final class AdminClient {
             case OK -> result;
             case NOT_FOUND -> throw new Problem(ProblemCode.NOT_FOUND, message);
             case VERSION_CONFLICT -> throw new Problem(ProblemCode.VERSION_CONFLICT, message);
-            case PRECONDITION_FAILED -> throw new Problem(ProblemCode.PRECONDITION_FAILED, message);
+            case PRECONDITION_FAILED ->
+                throw new Problem(ProblemCode.PRECONDITION_FAILED, message)
+                        .setLostWitnesses(result.getLostWitnessesList());
             case NOT_PRIMARY ->
                 throw new Problem(ProblemCode.SHARD_UNAVAILABLE, message).setBlocker(result.getBlocker());
             case TOKEN_LOST, TOKEN_INVALID, TOKEN_NOT_REACHED ->

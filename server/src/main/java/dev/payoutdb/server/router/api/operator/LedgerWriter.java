@@ -12,10 +12,12 @@ import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.PromotionTrigger;
+import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.proto.Restore;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.Total;
+import dev.payoutdb.server.protocol.RecoverySources;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
 import java.io.IOException;
@@ -157,6 +159,16 @@ final class LedgerWriter {
         json.writeObjectFieldStart("sources");
         writeStrings(json, "checked", ledger.getCheckedSourcesList());
         writeStrings(json, "unreachable", ledger.getUnreachableSourcesList());
+        List<RecoverySource> waived = ledger.getStart().getSourcesList().stream()
+                .filter(source -> source.getDefect() != RecoverySource.Defect.VERIFIED)
+                .toList();
+        writeArray(json, "waived", waived, (_, source) -> {
+            json.writeStartObject();
+            json.writeStringField("name", source.getName());
+            json.writeStringField("cause", JsonValues.getLabel(source.getDefect()));
+            json.writeStringField("explanation", RecoverySources.describeDefect(source.getDefect()));
+            json.writeEndObject();
+        });
         json.writeEndObject();
     }
 }

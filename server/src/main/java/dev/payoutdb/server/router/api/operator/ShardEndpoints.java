@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.StoredLedger;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.NodeReport;
@@ -30,8 +31,8 @@ public final class ShardEndpoints {
     private static final long PROMOTION_POLL_INTERVAL_MS = 25;
     private static final String LIST_NAME = "shards";
     private static final List<String> SWITCHOVER_FIELDS = List.of("expected_epoch", "reason", "target");
-    private static final List<String> FAILOVER_FIELDS = List.of(
-            "expected_epoch", "reason", "target", "force", "statement", "witness_group", "discard_witness_records");
+    private static final List<String> FAILOVER_FIELDS =
+            List.of("expected_epoch", "reason", "target", "force", "statement", "witness_group", "lost_witnesses");
 
     private final AdminClient client;
     private final Router router;
@@ -168,10 +169,10 @@ public final class ShardEndpoints {
         }
         if (request.getBoolean("force")) {
             parseForce(request, promotion);
-        } else if (request.hasField("statement") || request.hasField("witness_group")) {
-            throw Problem.createInvalidField("force", "must be true to use statement or witness_group");
-        } else if (request.getBoolean("discard_witness_records")) {
-            throw Problem.createInvalidField("force", "must be true to use discard_witness_records");
+        } else if (request.hasField("statement")
+                || request.hasField("witness_group")
+                || request.hasField("lost_witnesses")) {
+            throw Problem.createInvalidField("force", "must be true to use statement, witness_group or lost_witnesses");
         }
         // The target checks the epoch too, but a lagging target may not know the newest one.
         long epoch = getView(shard).getEpoch();
@@ -187,9 +188,15 @@ public final class ShardEndpoints {
     private void parseForce(OperatorRequest request, PromotionRequest.Builder promotion) {
         promotion
                 .setForce(true)
-                .setDiscardWitnessRecords(request.getBoolean("discard_witness_records"))
+                .addAllLostWitnesses(request.getStrings("lost_witnesses"))
                 .getAttributionBuilder()
                 .setReason(request.getText("reason") + "\nStatement: " + request.getText("statement"));
+        List<String> witnessNames = client.getTopology().getProcesses(ProcessKind.WITNESS).stream()
+                .map(ProcessSpec::name)
+                .toList();
+        if (!witnessNames.containsAll(promotion.getLostWitnessesList())) {
+            throw Problem.createInvalidField("lost_witnesses", "must have only the names of witnesses in the topology");
+        }
         if (request.hasField("witness_group")) {
             promotion.setWitnessGroup(request.getText("witness_group"));
             if (client.getTopology().getWitnesses(promotion.getWitnessGroup()).isEmpty()) {
