@@ -30,6 +30,7 @@ public final class Protos {
         return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
     }
 
+    /** Returns a point without an epoch ID. It equals no record of an epoch that has one; see {@link Epoch#createPoint}. */
     public static LogPoint createPoint(long epoch, long position) {
         return LogPoint.newBuilder().setEpoch(epoch).setPosition(position).build();
     }
@@ -41,6 +42,14 @@ public final class Protos {
 
     public static long getLastPosition(LogChunk chunk) {
         return chunk.getFirstPosition() + chunk.getRecordCount() - 1;
+    }
+
+    public static LogPoint getFirstPoint(LogChunk chunk) {
+        return Epoch.of(chunk).createPoint(chunk.getFirstPosition());
+    }
+
+    public static LogPoint getLastPoint(LogChunk chunk) {
+        return Epoch.of(chunk).createPoint(getLastPosition(chunk));
     }
 
     /** Returns the evidence of {@code chunk} alone. */

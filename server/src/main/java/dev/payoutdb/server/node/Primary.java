@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node;
 
 import dev.payoutdb.core.AdminRequests;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -105,7 +106,8 @@ final class Primary implements NodeRole, WitnessRetention {
         recovery = leadership.recovery();
         state = context.getState();
         quorum = new WitnessQuorum(context, scope, leadership, this);
-        commitLog = new CommitLog(context, scope, quorum, leadership.getEpoch());
+        commitLog = new CommitLog(
+                context, scope, quorum, Epoch.of(leadership.shardRecord().getGrant()));
         followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow);
         recoveryTrimmer = new RecoveryTrimmer(context, scope, leadership, quorum);
         appender = new PayoutAppender(state, commitLog);

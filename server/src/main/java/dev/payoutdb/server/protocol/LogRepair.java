@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to replace the damaged chunks of a log, which asks each source in turn for those that remain. An (epoch,
- * position) identifies a chunk, so any node or witness that has it is a valid source, and the reads need no fence.
+ * One attempt to replace the damaged chunks of a log, which asks each source in turn for those that remain. An epoch ID and a
+ * position identify a chunk, so any node or witness that has it is a valid source, and the reads need no fence.
  */
 public final class LogRepair {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
@@ -116,7 +116,7 @@ public final class LogRepair {
         return position > log.getBase().getPosition()
                 && Protos.getLastPosition(chunk) <= log.getEnd().getPosition()
                 && log.isDamagedAt(position)
-                && log.getEpochAt(position) == chunk.getEpoch()
+                && log.contains(Protos.getFirstPoint(chunk))
                 && // A node's committed chunk without bodies needs a later epoch start, which a repair cannot supply.
                 (!chunk.getBodiesMissing()
                         || (content == ChunkRead.Content.EVIDENCE && position > log.getCommittedPosition()));

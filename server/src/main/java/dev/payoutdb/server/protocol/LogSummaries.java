@@ -1,11 +1,11 @@
 package dev.payoutdb.server.protocol;
 
-import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import java.util.Comparator;
 
-/** Compares logs by their summaries. Two logs that share an (epoch, position) share everything before it. */
+/** Compares logs by their summaries. Two logs that share a record, with its epoch ID, share everything before it. */
 public final class LogSummaries {
     /** Orders logs as recovery selects them: by the last record's epoch, and then by its position. */
     public static final Comparator<LogSummary> BY_END = Comparator.<LogSummary>comparingLong(
@@ -17,9 +17,27 @@ public final class LogSummaries {
 
     private LogSummaries() {}
 
-    /** Returns the epoch at {@code position}, which lies between the log's base and its end. */
+    /** Returns the epoch number at {@code position}, which lies between the log's base and its end. */
     public static long getEpochAt(LogSummary log, long position) {
         return getRunStart(log, position).getEpoch();
+    }
+
+    /** Returns the record at {@code position}, which lies between the log's base and its end. */
+    public static LogPoint getPointAt(LogSummary log, long position) {
+        return Epoch.of(getRunStart(log, position)).createPoint(position);
+    }
+
+    /** Returns the last record, or the base of an empty log. */
+    public static LogPoint getEnd(LogSummary log) {
+        return getPointAt(log, log.getEndPosition());
+    }
+
+    /** Returns the summary of a log that is trimmed through its last record {@code end}. */
+    public static LogSummary describePoint(LogPoint end) {
+        return LogSummary.newBuilder()
+                .setBase(end)
+                .setEndPosition(end.getPosition())
+                .build();
     }
 
     /** Returns the last position at which both logs, their bases included, have the same epoch. */
@@ -30,7 +48,7 @@ public final class LogSummaries {
         while (position >= lowestPosition) {
             LogPoint firstRun = getRunStart(first, position);
             LogPoint secondRun = getRunStart(second, position);
-            if (firstRun.getEpoch() == secondRun.getEpoch()) {
+            if (Epoch.of(firstRun).equals(Epoch.of(secondRun))) {
                 return position;
             }
             position = Math.max(firstRun.getPosition(), secondRun.getPosition()) - 1;
@@ -42,7 +60,7 @@ public final class LogSummaries {
     public static boolean contains(LogSummary log, LogPoint point) {
         return point.getPosition() >= log.getBase().getPosition()
                 && point.getPosition() <= log.getEndPosition()
-                && getEpochAt(log, point.getPosition()) == point.getEpoch();
+                && Epoch.of(getRunStart(log, point.getPosition())).equals(Epoch.of(point));
     }
 
     /** Returns {@code log} preceded by the older records of {@code other}, if that log continues into it. */
@@ -64,24 +82,28 @@ public final class LogSummaries {
 
     /** Returns the summary of the positions {@code (afterPosition, endPosition]}, which {@code log} retains. */
     public static LogSummary sliceLog(LogSummary log, long afterPosition, long endPosition) {
-        LogSummary.Builder slice = LogSummary.newBuilder()
-                .setBase(Protos.createPoint(getEpochAt(log, afterPosition), afterPosition))
-                .setEndPosition(endPosition);
+        LogSummary.Builder slice =
+                LogSummary.newBuilder().setBase(getPointAt(log, afterPosition)).setEndPosition(endPosition);
         long position = endPosition;
         while (position > afterPosition) {
             LogPoint start = getRunStart(log, position);
             position = Math.max(afterPosition, start.getPosition() - 1);
-            slice.addEpochStarts(0, Protos.createPoint(start.getEpoch(), position + 1));
+            slice.addEpochStarts(0, Epoch.of(start).createPoint(position + 1));
         }
         return slice.build();
     }
 
     private static LogPoint getRunStart(LogSummary log, long position) {
-        for (LogPoint epochStart : log.getEpochStartsList().reversed()) {
-            if (epochStart.getPosition() <= position) {
-                return epochStart;
+        int low = 0;
+        int high = log.getEpochStartsCount();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (log.getEpochStarts(middle).getPosition() <= position) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
         }
-        return log.getBase();
+        return low == 0 ? log.getBase() : log.getEpochStarts(low - 1);
     }
 }

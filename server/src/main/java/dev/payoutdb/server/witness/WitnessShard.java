@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
@@ -22,6 +23,7 @@ import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Memberships;
@@ -54,6 +56,9 @@ final class WitnessShard {
     private boolean replaced;
 
     private long locationHash;
+
+    /** Whether a primary has sent a record that contradicts the trimmed ones, so that they are of an abandoned history. */
+    private boolean isBaseAbandoned;
 
     /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
     private long committedPosition;
@@ -308,6 +313,7 @@ final class WitnessShard {
     private Result appendChunks(WitnessAppend append, WitnessAppendReply.Builder reply) {
         liveness.recordAppend(append);
         LogPoint previous = append.getPrevious();
+        isBaseAbandoned |= contradictsBase(append);
         // After a forced failover, even the trimmed records may belong to a history that was abandoned.
         boolean predatesForcedEpoch =
                 append.getForcedEpoch() > storage.getMetadata().getForcedEpoch();
@@ -322,12 +328,13 @@ final class WitnessShard {
         }
         if (predatesForcedEpoch
                 ? !LogSummaries.contains(storage.getActiveLog().getSummary(), previous)
-                : !hasRecord(previous.getEpoch(), previous.getPosition())) {
+                : !hasRecord(previous)) {
             if (!append.getResetToPrevious()) {
                 reply.setLog(storage.getActiveLog().getSummary());
                 return Result.LOG_MISMATCH;
             }
             storage.resetTo(previous);
+            isBaseAbandoned = false;
         }
         if (predatesForcedEpoch) {
             storage.saveMetadata(storage.getMetadata().toBuilder().setForcedEpoch(append.getForcedEpoch()));
@@ -345,7 +352,7 @@ final class WitnessShard {
         for (LogChunk chunk : append.getChunksList()) {
             storeChunk(chunk);
             checkState(
-                    hasRecord(chunk.getEpoch(), Protos.getLastPosition(chunk)),
+                    hasRecord(Protos.getLastPoint(chunk)),
                     "The log lacks the end of the stored chunk with epoch=%s and first_position=%s",
                     chunk.getEpoch(),
                     chunk.getFirstPosition());
@@ -360,17 +367,31 @@ final class WitnessShard {
         return Result.ACCEPTED;
     }
 
-    /** Returns whether the log has that record. Trimmed records are committed, so every primary has the same ones. */
-    private boolean hasRecord(long epoch, long position) {
+    /** Returns whether a record of {@code append} at or before the log's base is on another history than that base. */
+    private boolean contradictsBase(WitnessAppend append) {
+        LogPoint base = storage.getActiveLog().getBase();
+        if (append.getPrevious().getPosition() > base.getPosition()) {
+            return false;
+        }
+        LogPoint newest = append.getPrevious();
+        for (LogChunk chunk : append.getChunksList()) {
+            if (chunk.getFirstPosition() <= base.getPosition()) {
+                newest = Epoch.of(chunk).createPoint(Math.min(base.getPosition(), Protos.getLastPosition(chunk)));
+            }
+        }
+        return Ancestry.compare(newest, LogSummaries.describePoint(base)) == Ancestry.FORK;
+    }
+
+    /** Returns whether the log has {@code point}. Trimmed records are committed, so a primary of the same history has the same ones. */
+    private boolean hasRecord(LogPoint point) {
         ShardLog log = storage.getActiveLog();
-        return position <= log.getBase().getPosition()
-                || (position <= log.getEnd().getPosition() && log.getEpochAt(position) == epoch);
+        return point.getPosition() < log.getBase().getPosition() ? !isBaseAbandoned : log.contains(point);
     }
 
     private void storeChunk(LogChunk chunk) {
         ShardLog log = storage.getActiveLog();
         long position = chunk.getFirstPosition();
-        if (!hasRecord(chunk.getEpoch(), position)) {
+        if (!hasRecord(Protos.getFirstPoint(chunk))) {
             if (position <= log.getEnd().getPosition()) {
                 log.truncateAfter(position - 1);
             }

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.history;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.LogChunk;
@@ -15,14 +16,14 @@ import java.util.TreeMap;
 
 /** The chunks that one node has stored although no node has sent them to it. Its next ledger must list them all. */
 final class CopiedChunks {
-    private final NavigableMap<Long, Long> epochsByFirstPosition = new TreeMap<>();
+    private final NavigableMap<Long, Epoch> epochsByFirstPosition = new TreeMap<>();
     private final Set<Long> ownEpochs = new HashSet<>();
     private final Set<LogPoint> snapshotPoints = new HashSet<>();
     private long coveredPosition;
 
     void recordAppend(LogChunk chunk) {
         if (chunk.getFirstPosition() > coveredPosition && !ownEpochs.contains(chunk.getEpoch())) {
-            epochsByFirstPosition.put(chunk.getFirstPosition(), chunk.getEpoch());
+            epochsByFirstPosition.put(chunk.getFirstPosition(), Epoch.of(chunk));
         }
     }
 
@@ -53,7 +54,7 @@ final class CopiedChunks {
         epochsByFirstPosition
                 .headMap(replayPosition, true)
                 .forEach((position, epoch) -> verify(
-                        !LogSummaries.contains(log, Protos.createPoint(epoch, position)),
+                        !LogSummaries.contains(log, epoch.createPoint(position)),
                         "replay-point-too-high",
                         "%s starts an epoch with replay_position=%s, but has position=%s only from a witness",
                         nodeName,

@@ -122,7 +122,7 @@ final class ObservedLogStore implements LogStore {
 
         private void forEachChunkWithBodies(long afterPosition, BiConsumer<LogPoint, KnownChunk> action) {
             for (long position = afterPosition + 1; position <= log.getEnd().getPosition(); ) {
-                LogPoint first = Protos.createPoint(log.getEpochAt(position), position);
+                LogPoint first = log.getPointAt(position);
                 KnownChunk known = monitor.getHistory(shard).getChunk(first);
                 if (!log.areBodiesMissing(position)) {
                     action.accept(first, known);
@@ -134,7 +134,7 @@ final class ObservedLogStore implements LogStore {
         @Override
         public void append(LogChunk chunk) {
             if (!monitor.getHistory(shard).isKnown(chunk)) {
-                createdEnd = Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
+                createdEnd = Protos.getLastPoint(chunk);
                 checkReplayPosition(chunk);
             } else if (isNode) {
                 monitor.getCopiedChunks(disk.processName()).recordAppend(chunk);
@@ -146,15 +146,13 @@ final class ObservedLogStore implements LogStore {
         @Override
         public void replaceChunk(LogChunk chunk) {
             if (!isNode && log.isDamagedAt(chunk.getFirstPosition())) {
-                monitor.getHistory(shard)
-                        .getChunk(Protos.createPoint(chunk.getEpoch(), chunk.getFirstPosition()))
-                        .recordUnreadable(disk);
+                monitor.getHistory(shard).getChunk(Protos.getFirstPoint(chunk)).recordUnreadable(disk);
             }
             long position = chunk.getFirstPosition();
             if (log.isDamagedAt(position)) {
                 monitor.countPath(isNode ? "node.chunk-repaired" : "witness.chunk-repaired");
             }
-            LogPoint previous = Protos.createPoint(log.getEpochAt(position - 1), position - 1);
+            LogPoint previous = log.getPointAt(position - 1);
             trackBodies(chunk, monitor.getHistory(shard).recordAppend(disk.processName(), previous, chunk));
             log.replaceChunk(chunk);
         }
@@ -187,15 +185,14 @@ final class ObservedLogStore implements LogStore {
         @Override
         public void markCommitted(long position) {
             if (isNode && position > log.getBase().getPosition()) {
-                monitor.recordCommit(disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));
+                monitor.recordCommit(disk.processName(), shard, log.getPointAt(position));
                 if (log.getEpochAt(position) == createdEnd.getEpoch()) {
                     monitor.getCopiedChunks(disk.processName()).coverThrough(position);
                 }
                 // A sealed primary may get its last acknowledgements after its successor has committed those records.
                 if (log.getEpochAt(position) == syncedCreatedEnd.getEpoch()
                         && position <= syncedCreatedEnd.getPosition()) {
-                    monitor.recordFsynced(
-                            disk.processName(), shard, Protos.createPoint(syncedCreatedEnd.getEpoch(), position));
+                    monitor.recordFsynced(disk.processName(), shard, log.getPointAt(position));
                 }
             }
             log.markCommitted(position);
@@ -208,8 +205,7 @@ final class ObservedLogStore implements LogStore {
             if (isNode
                     && position > log.getBase().getPosition()
                     && LogSummaries.contains(log.getSummary(), syncedCreatedEnd)) {
-                monitor.recordFsynced(
-                        disk.processName(), shard, Protos.createPoint(log.getEpochAt(position), position));
+                monitor.recordFsynced(disk.processName(), shard, log.getPointAt(position));
             }
         }
 
@@ -282,6 +278,11 @@ final class ObservedLogStore implements LogStore {
         @Override
         public long getEpochAt(long position) {
             return log.getEpochAt(position);
+        }
+
+        @Override
+        public LogPoint getPointAt(long position) {
+            return log.getPointAt(position);
         }
 
         @Override

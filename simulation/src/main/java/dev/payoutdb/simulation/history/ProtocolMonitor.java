@@ -101,7 +101,7 @@ public final class ProtocolMonitor {
         return histories.stream().anyMatch(history -> history.isDiscarded(idempotencyKey));
     }
 
-    /** Registers that every disk of {@code shard} is back at {@code timeNanos}, when {@code position} was committed. */
+    /** Registers that the disks of {@code shard}, except perhaps some nodes', are back at {@code timeNanos}, when {@code position} was committed. */
     public void rollBack(int shard, long position, long timeNanos) {
         getHistory(shard).rollBack(position, timeNanos);
         forgetWitnesses(shard);
@@ -192,7 +192,7 @@ public final class ProtocolMonitor {
                     reportedPointsByDisk.remove(disksByProcess.get(packet.destination()));
                 }
                 for (LogChunk chunk : envelope.getFetchReply().getChunksList()) {
-                    verifyCommitted(packet, Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
+                    verifyCommitted(packet, Protos.getLastPoint(chunk));
                 }
             }
             case SNAPSHOT_PAGE ->
@@ -302,7 +302,7 @@ public final class ProtocolMonitor {
         WitnessStatus status = packet.envelope().getWitnessStatus();
         long position = Math.min(status.getCommittedPosition(), status.getLog().getEndPosition());
         if (position > status.getLog().getBase().getPosition()) {
-            verifyCommitted(packet, Protos.createPoint(LogSummaries.getEpochAt(status.getLog(), position), position));
+            verifyCommitted(packet, LogSummaries.getPointAt(status.getLog(), position));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.history;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -13,8 +14,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,14 +24,21 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Every chunk that any node of a shard has appended, and the one committed log among them. Two nodes that treat
- * different records as committed at one position are a violation, unless a forced failover lies between.
+ * Every chunk that any node of a shard has appended. They form a tree, in which one path is the committed log. Only a forced
+ * failover or a rollback of the disks leaves that path, and the records on the branch that it leaves are then discarded or rolled back.
+ * Any other two committed records at one position are a violation.
+ *
+ * <p>A point without an epoch ID, such as the version of a row, stands for the records with its epoch number on every branch.
  */
 public final class ShardHistory {
     private final World world;
     private final int shard;
     private final boolean manualSignOff;
-    private final Map<Long, NavigableMap<Long, KnownChunk>> chunksByEpoch = new HashMap<>();
+    private final Map<Epoch, NavigableMap<Long, KnownChunk>> chunksByEpoch = new LinkedHashMap<>();
+
+    /** The epochs that began after the copy of disks that were put back. */
+    private final Set<Epoch> rolledBackEpochs = new HashSet<>();
+
     private final List<CommittedRecord> committed = new ArrayList<>();
     private final Set<LogPoint> discardedPoints = new HashSet<>();
     private final Set<LogPoint> rolledBackPoints = new HashSet<>();
@@ -69,9 +77,12 @@ public final class ShardHistory {
     }
 
     public boolean isCommitted(LogPoint point) {
-        return point.getPosition() == 0
-                || (point.getPosition() <= committed.size()
-                        && getRecord(point.getPosition()).getEpoch() == point.getEpoch());
+        if (point.getPosition() == 0 || point.getPosition() > committed.size()) {
+            return point.getPosition() == 0;
+        }
+        Epoch epoch = Epoch.of(getRecord(point.getPosition()).chunk().getChunk());
+        return epoch.number() == point.getEpoch()
+                && (point.getEpochId() == Epoch.NO_ID || point.getEpochId() == epoch.id());
     }
 
     /** Returns whether {@code point} was committed, and then discarded by a forced failover. */
@@ -88,8 +99,9 @@ public final class ShardHistory {
     public boolean wasOmittedByLaterEpoch(KnownChunk known) {
         LogChunk chunk = known.getChunk();
         return chunksByEpoch.entrySet().stream()
-                .anyMatch(entry ->
-                        entry.getKey() > chunk.getEpoch() && entry.getValue().firstKey() <= chunk.getFirstPosition());
+                .anyMatch(entry -> entry.getKey().number() > chunk.getEpoch()
+                        && !rolledBackEpochs.contains(entry.getKey())
+                        && entry.getValue().firstKey() <= chunk.getFirstPosition());
     }
 
     /** Returns the last position that was committed at {@code timeNanos}. */
@@ -113,13 +125,13 @@ public final class ShardHistory {
 
     boolean isKnown(LogChunk chunk) {
         return chunksByEpoch
-                .getOrDefault(chunk.getEpoch(), Collections.emptyNavigableMap())
+                .getOrDefault(Epoch.of(chunk), Collections.emptyNavigableMap())
                 .containsKey(chunk.getFirstPosition());
     }
 
     KnownChunk getChunk(LogPoint point) {
         Map.Entry<Long, KnownChunk> entry = chunksByEpoch
-                .getOrDefault(point.getEpoch(), Collections.emptyNavigableMap())
+                .getOrDefault(Epoch.of(point), Collections.emptyNavigableMap())
                 .floorEntry(point.getPosition());
         if (entry == null || Protos.getLastPosition(entry.getValue().getChunk()) < point.getPosition()) {
             throw new Violation("unknown-record", "No node of shard=%d appended %s".formatted(shard, point));
@@ -130,7 +142,7 @@ public final class ShardHistory {
     /** Registers {@code chunk}, which {@code processName} stored after {@code previous}. */
     KnownChunk recordAppend(String processName, LogPoint previous, LogChunk chunk) {
         KnownChunk known = chunksByEpoch
-                .computeIfAbsent(chunk.getEpoch(), _ -> new TreeMap<>())
+                .computeIfAbsent(Epoch.of(chunk), _ -> new TreeMap<>())
                 .computeIfAbsent(
                         chunk.getFirstPosition(),
                         _ -> new KnownChunk(chunk, previous, world.scheduler().getNowNanos()));
@@ -151,7 +163,7 @@ public final class ShardHistory {
 
     /** Registers that {@code processName} treats {@code point} as committed, and returns whether that is new. */
     boolean recordCommit(String processName, LogPoint point) {
-        if (isCommitted(point) || isDiscarded(point)) {
+        if (isCommitted(point) || isDiscarded(point) || isRolledBack(point)) {
             return false;
         }
         Deque<KnownChunk> chain = new ArrayDeque<>();
@@ -181,17 +193,20 @@ public final class ShardHistory {
         world.trace()
                 .write(Trace.Level.MESSAGES, "committed shard", shard, record.getEpoch(), record.position(), content);
         committed.add(record);
+        rolledBackEpochs.remove(Epoch.of(chunk.getChunk()));
+        rolledBackPoints.remove(Epoch.of(chunk.getChunk()).createPoint(record.position()));
         model.applyRecord(record);
         commitObservers.forEach(observer -> observer.accept(record));
     }
 
-    /** Forgets all that happened after {@code timeNanos}, when {@code position} was committed. Its epochs may be used again. */
+    /** Ends the committed log at {@code position}, where it ended at {@code timeNanos}. Nodes may still have the later branch. */
     void rollBack(long position, long timeNanos) {
         discardAfter(position, rolledBackPoints);
-        chunksByEpoch
-                .values()
-                .forEach(chunks -> chunks.values().removeIf(chunk -> chunk.getCreatedAtNanos() > timeNanos));
-        chunksByEpoch.values().removeIf(Map::isEmpty);
+        chunksByEpoch.forEach((epoch, chunks) -> {
+            if (chunks.firstEntry().getValue().getCreatedAtNanos() > timeNanos) {
+                rolledBackEpochs.add(epoch);
+            }
+        });
     }
 
     /** Returns whether {@code point} was committed, and then lost by an undeclared restore. */
@@ -212,6 +227,7 @@ public final class ShardHistory {
         List<CommittedRecord> tail = committed.subList(Math.toIntExact(position), committed.size());
         world.trace().recordEvent("forced.records-discarded", shard, position, tail.size());
         for (CommittedRecord record : tail) {
+            removedPoints.add(Epoch.of(record.chunk().getChunk()).createPoint(record.position()));
             removedPoints.add(Protos.createPoint(record.getEpoch(), record.position()));
             if (record.content().hasPayout()) {
                 discardedKeys.add(record.content().getPayout().getIdempotencyKey());

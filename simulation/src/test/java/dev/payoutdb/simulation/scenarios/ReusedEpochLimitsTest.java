@@ -40,7 +40,6 @@ class ReusedEpochLimitsTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A seal's evidence has only epochs and positions", withExceptions = AssertionError.class)
     void promotesNoNodeOfTheAbandonedHistory() {
         runSetUp(() -> {
             start(SEED);

@@ -14,16 +14,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rollback makes a shard take an epoch number a second time, and a stopped node keeps the abandoned history. */
 class ReusedEpochTest extends Scenario {
     private static final long SEED = 2;
 
     @Test
-    @ExpectedToFail(
-            value = "A witness identifies a record by its epoch and position",
-            withExceptions = AssertionError.class)
     void haltsNoWitnessInAForcedFailoverFromTheAbandonedHistory() {
         runSetUp(this::startOnlyTheAbandonedNode);
 

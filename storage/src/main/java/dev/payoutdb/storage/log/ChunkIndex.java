@@ -1,6 +1,6 @@
 package dev.payoutdb.storage.log;
 
-import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import java.nio.ByteBuffer;
@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ChunkRun}s that cover one log from its base to its end, in 32 bytes of one primitive array for each. */
+/** The {@link ChunkRun}s that cover one log from its base to its end, in 40 bytes of one primitive array for each. */
 final class ChunkIndex {
     /** The {@code mergeAddress} with which a chunk always gets a run of its own. */
     static final long NO_MERGE = Long.MAX_VALUE;
@@ -21,7 +21,8 @@ final class ChunkIndex {
     /** The span in the upper 32 bits, then the size, and {@code bodiesMissing} in the lowest bit. */
     private static final int SIZES_FIELD = 3;
 
-    private static final int FIELD_COUNT = 4;
+    private static final int EPOCH_ID_FIELD = 4;
+    private static final int FIELD_COUNT = 5;
     static final int RUN_BYTES = FIELD_COUNT * Long.BYTES;
 
     /** Is told of the undamaged runs that enter and leave the index. */
@@ -99,23 +100,29 @@ final class ChunkIndex {
     }
 
     LogPoint getPointAt(long position) {
-        return Protos.createPoint(getEpochAt(position), position);
+        return getEpochAt(position).createPoint(position);
     }
 
-    long getEpochAt(long position) {
-        return position == base.getPosition() ? base.getEpoch() : getField(findRun(position), EPOCH_FIELD);
+    Epoch getEpochAt(long position) {
+        return position == base.getPosition() ? Epoch.of(base) : getRunEpoch(findRun(position));
+    }
+
+    private Epoch getRunEpoch(int index) {
+        return new Epoch(getField(index, EPOCH_FIELD), (int) getField(index, EPOCH_ID_FIELD));
     }
 
     /** Returns whether the base or a retained record has that epoch and position. */
-    boolean containsRecord(long epoch, long position) {
-        return position >= base.getPosition() && position <= getEndPosition() && getEpochAt(position) == epoch;
+    boolean containsRecord(Epoch epoch, long position) {
+        return position >= base.getPosition()
+                && position <= getEndPosition()
+                && getEpochAt(position).equals(epoch);
     }
 
     /** Returns the summary. The epochs of the runs must not decrease. */
     LogSummary getSummary() {
         LogSummary.Builder summary = LogSummary.newBuilder().setBase(base).setEndPosition(getEndPosition());
         for (int i = 0; i < runCount; i = countRunsUpTo(EPOCH_FIELD, getField(i, EPOCH_FIELD))) {
-            summary.addEpochStarts(Protos.createPoint(getField(i, EPOCH_FIELD), getPositionBefore(i) + 1));
+            summary.addEpochStarts(getRunEpoch(i).createPoint(getPositionBefore(i) + 1));
         }
         return summary.build();
     }
@@ -142,7 +149,7 @@ final class ChunkIndex {
     ChunkRun getRun(int index) {
         long sizes = getField(index, SIZES_FIELD);
         return new ChunkRun(
-                getField(index, EPOCH_FIELD),
+                getRunEpoch(index),
                 getPositionBefore(index) + 1,
                 getField(index, LAST_POSITION_FIELD),
                 getField(index, ADDRESS_FIELD),
@@ -154,12 +161,13 @@ final class ChunkIndex {
     /** Throws unless {@code chunk} can be appended. */
     void checkFollowsEnd(ChunkRun chunk) {
         long endPosition = getEndPosition();
-        long endEpoch = getEpochAt(endPosition);
+        Epoch endEpoch = getEpochAt(endPosition);
         if (chunk.firstPosition() != endPosition + 1
                 || chunk.lastPosition() <= endPosition
-                || chunk.epoch() < endEpoch) {
+                || (chunk.epoch().number() <= endEpoch.number()
+                        && !chunk.epoch().equals(endEpoch))) {
             throw new IllegalArgumentException(
-                    "The chunk with epoch=%d and positions [%d, %d] cannot follow endEpoch=%d, endPosition=%d"
+                    "The chunk with epoch=%s and positions [%d, %d] cannot follow endEpoch=%s, endPosition=%d"
                             .formatted(
                                     chunk.epoch(), chunk.firstPosition(), chunk.lastPosition(), endEpoch, endPosition));
         }
@@ -224,7 +232,8 @@ final class ChunkIndex {
         int offset = (head + startIndex) * FIELD_COUNT;
         for (ChunkRun run : replacements) {
             fields[offset + LAST_POSITION_FIELD] = run.lastPosition();
-            fields[offset + EPOCH_FIELD] = run.epoch();
+            fields[offset + EPOCH_FIELD] = run.epoch().number();
+            fields[offset + EPOCH_ID_FIELD] = run.epoch().id();
             fields[offset + ADDRESS_FIELD] = run.address();
             fields[offset + SIZES_FIELD] =
                     ((long) run.span() << Integer.SIZE) | ((long) run.size() << 1) | (run.bodiesMissing() ? 1 : 0);

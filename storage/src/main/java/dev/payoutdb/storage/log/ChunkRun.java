@@ -1,5 +1,6 @@
 package dev.payoutdb.storage.log;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 
@@ -11,7 +12,7 @@ import dev.payoutdb.core.proto.LogChunk;
  * @param size the bytes of the run's own entries; an estimate once the run has been split
  */
 record ChunkRun(
-        long epoch, long firstPosition, long lastPosition, long address, int span, int size, boolean bodiesMissing) {
+        Epoch epoch, long firstPosition, long lastPosition, long address, int span, int size, boolean bodiesMissing) {
     private static final long NO_ADDRESS = -1;
 
     /** With {@link #MAX_MERGED_SIZE}, this bounds the work of reading one chunk of a run. */
@@ -22,7 +23,7 @@ record ChunkRun(
     static ChunkRun describeChunk(LogChunk chunk, long address) {
         int size = Entry.computeSize(chunk);
         return new ChunkRun(
-                chunk.getEpoch(),
+                Epoch.of(chunk),
                 chunk.getFirstPosition(),
                 Protos.getLastPosition(chunk),
                 address,
@@ -31,7 +32,7 @@ record ChunkRun(
                 chunk.getBodiesMissing());
     }
 
-    static ChunkRun createDamaged(long epoch, long firstPosition, long lastPosition) {
+    static ChunkRun createDamaged(Epoch epoch, long firstPosition, long lastPosition) {
         return new ChunkRun(epoch, firstPosition, lastPosition, NO_ADDRESS, 0, 0, true);
     }
 
@@ -54,7 +55,7 @@ record ChunkRun(
     }
 
     boolean canMergeWith(ChunkRun next) {
-        return epoch == next.epoch
+        return epoch.equals(next.epoch)
                 && bodiesMissing == next.bodiesMissing
                 && next.getEndAddress() - address <= MAX_MERGED_SPAN
                 && size + next.size <= MAX_MERGED_SIZE;

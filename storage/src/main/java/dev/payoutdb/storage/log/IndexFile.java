@@ -73,8 +73,10 @@ final class IndexFile {
             saltsByStoredAddress.put(bytes.getLong(), bytes.getLong());
         }
         Segment start = segmentsBySalt.get(saltsByStoredAddress.lastEntry().getValue());
-        // A header that was damaged has lost its checkpoints.
-        if (start == null || start.getHeader().checkpoints().isEmpty()) {
+        // A header that was damaged has lost its checkpoints. An earlier version has another layout of the runs.
+        if (start == null
+                || !start.getHeader().isCurrentVersion()
+                || start.getHeader().checkpoints().isEmpty()) {
             return Optional.empty();
         }
         List<ChunkIndex> indexes = new ArrayList<>();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogCheckpoint;
 import dev.payoutdb.core.proto.LogChunk;
@@ -96,7 +97,12 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
 
     @Override
     public long getEpochAt(long position) {
-        return index.getEpochAt(position);
+        return index.getEpochAt(position).number();
+    }
+
+    @Override
+    public LogPoint getPointAt(long position) {
+        return index.getPointAt(position);
     }
 
     @Override
@@ -175,7 +181,7 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
     @Override
     public void append(LogChunk chunk) {
         index.checkFollowsEnd(ChunkRun.describeChunk(chunk, 0));
-        boolean startsEpoch = chunk.getEpoch() != index.getEpochAt(index.getEndPosition());
+        boolean startsEpoch = chunk.getEpoch() != getEpochAt(index.getEndPosition());
         storeChunk(EntryType.APPEND, chunk, segments.getLiveRunCount() >= context.denseRunCount());
         finishChange(startsEpoch);
     }
@@ -190,8 +196,8 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
                 firstPosition);
         checkArgument(
                 lastPosition >= firstPosition
-                        && index.containsRecord(chunk.getEpoch(), firstPosition)
-                        && index.containsRecord(chunk.getEpoch(), lastPosition),
+                        && index.containsRecord(Epoch.of(chunk), firstPosition)
+                        && index.containsRecord(Epoch.of(chunk), lastPosition),
                 "No chunk with epoch=%s and positions [%s, %s] is retained",
                 chunk.getEpoch(),
                 firstPosition,

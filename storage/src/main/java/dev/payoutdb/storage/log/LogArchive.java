@@ -27,7 +27,7 @@ final class LogArchive {
     /** Writes {@code firstPage} and the readable chunks that follow it, and returns their last position. */
     private static long writeArchive(Disk disk, int shard, ShardLog log, List<LogChunk> firstPage) {
         long afterPosition = firstPage.getFirst().getFirstPosition() - 1;
-        LogPoint base = Protos.createPoint(log.getEpochAt(afterPosition), afterPosition);
+        LogPoint base = log.getPointAt(afterPosition);
         LogPoint end = base;
         SegmentHeader header = SegmentHeader.create(1, 0, 0, List.of(ShardCheckpoint.createEmpty(shard, base)));
         String temporaryName = "archive.log" + SegmentWriter.TEMPORARY_SUFFIX;
@@ -44,7 +44,7 @@ final class LogArchive {
                 }
                 file.write(offset, page.flip());
                 offset += page.capacity();
-                end = Protos.createPoint(chunks.getLast().getEpoch(), Protos.getLastPosition(chunks.getLast()));
+                end = Protos.getLastPoint(chunks.getLast());
             }
             SegmentWriter.writeZeros(file, offset, offset + SegmentWriter.RESERVE_BYTES);
             file.sync();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousLength the offset at which the entries of the previous segment end
  */
 record SegmentHeader(int version, long sequence, long salt, long previousLength, List<ShardCheckpoint> checkpoints) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /** The distance between the salts of consecutive segments. It exceeds every offset. */
     private static final long SALT_STRIDE = 1L << 40;
@@ -45,9 +45,20 @@ record SegmentHeader(int version, long sequence, long salt, long previousLength,
         return version == FORMAT_VERSION;
     }
 
+    /** Returns whether the writer kept zeros after the last entry. */
+    boolean hasReserve() {
+        return version >= 2;
+    }
+
+    private static boolean hasEpochIds(int version) {
+        return version >= 3;
+    }
+
     int getSize() {
         return FIXED_BYTES
-                + checkpoints.stream().mapToInt(ShardCheckpoint::getSize).sum();
+                + checkpoints.stream()
+                        .mapToInt(checkpoint -> checkpoint.getSize(hasEpochIds(version)))
+                        .sum();
     }
 
     ByteBuffer encode() {
@@ -81,7 +92,7 @@ record SegmentHeader(int version, long sequence, long salt, long previousLength,
         long previousLength = body.getLong();
         List<ShardCheckpoint> checkpoints = new ArrayList<>();
         while (body.hasRemaining()) {
-            checkpoints.add(ShardCheckpoint.decode(body));
+            checkpoints.add(ShardCheckpoint.decode(body, hasEpochIds(version)));
         }
         return Optional.of(new SegmentHeader(version, sequence, salt, previousLength, checkpoints));
     }

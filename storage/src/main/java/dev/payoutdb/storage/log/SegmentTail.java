@@ -112,6 +112,6 @@ final class SegmentTail implements SegmentScanner.Visitor {
     private boolean isTruncated() {
         int claimedSize = scanner.peekSize(endOffset);
         long claimedEndOffset = endOffset + (claimedSize > Entry.HEADER_BYTES ? claimedSize : 0);
-        return segment.getHeader().isCurrentVersion() && fileSize < claimedEndOffset + SegmentWriter.RESERVE_BYTES;
+        return segment.getHeader().hasReserve() && fileSize < claimedEndOffset + SegmentWriter.RESERVE_BYTES;
     }
 }

@@ -17,8 +17,19 @@ public interface ShardLog {
 
     LogSummary getSummary();
 
-    /** Returns the epoch of the record at any {@code position} from the base to the end, both included. */
+    /** Returns the epoch number of the record at any {@code position} from the base to the end, both included. */
     long getEpochAt(long position);
+
+    /** Returns the record at any {@code position} from the base to the end, both included. */
+    LogPoint getPointAt(long position);
+
+    /** Returns whether {@code point} is the base or a retained record. */
+    default boolean contains(LogPoint point) {
+        long position = point.getPosition();
+        return position >= getBase().getPosition()
+                && position <= getEnd().getPosition()
+                && getPointAt(position).equals(point);
+    }
 
     /** Returns whether the chunk that holds any retained {@code position} has {@code bodies_missing}, or is damaged. */
     boolean areBodiesMissing(long position);
@@ -50,7 +61,7 @@ public interface ShardLog {
      */
     void invalidateBodilessChunks(long afterPosition, long endPosition);
 
-    /** Appends {@code chunk}, which must start at the end position + 1 and must not lower the epoch. */
+    /** Appends {@code chunk}, which must start at the end position + 1 and must have the end's epoch or a higher number. */
     void append(LogChunk chunk);
 
     /** Replaces the retained or damaged chunk of the same epoch and positions. {@code chunk} must not lack bodies that it has. */

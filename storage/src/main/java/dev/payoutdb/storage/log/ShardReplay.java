@@ -2,7 +2,7 @@ package dev.payoutdb.storage.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogCheckpoint;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * a prefix of it, once had. Positions without a readable chunk become damaged runs.
  */
 final class ShardReplay {
-    private static final long UNKNOWN_EPOCH = -1;
+    private static final Epoch UNKNOWN_EPOCH = new Epoch(-1, Epoch.NO_ID);
 
     private final int shard;
     /** The replacements of an inexact replay whose records the index did not have. */
@@ -68,9 +68,9 @@ final class ShardReplay {
             index.truncateAfter(end.getPosition());
             index.trimThrough(base);
             resumeExactly(checkpoint.committedPosition(), checkpoint.metadata());
-        } else if (inexact && base.getEpoch() == end.getEpoch()) {
+        } else if (inexact && Epoch.of(base).equals(Epoch.of(end))) {
             ChunkIndex shape = new ChunkIndex(base);
-            extendWithDamage(shape, end.getEpoch(), end.getPosition());
+            extendWithDamage(shape, Epoch.of(end), end.getPosition());
             conformTo(shape.getSummary());
             resumeExactly(checkpoint.committedPosition(), checkpoint.metadata());
         }
@@ -136,7 +136,7 @@ final class ShardReplay {
             resetTo(LogPoint.getDefaultInstance());
         }
         long keptPosition = Math.min(previousPosition, index.getEndPosition());
-        boolean continuesEpoch = index.getEpochAt(keptPosition) == chunk.epoch();
+        boolean continuesEpoch = index.getEpochAt(keptPosition).equals(chunk.epoch());
         if (!continuesEpoch) {
             keptPosition = index.getPositionBefore(index.countRunsThrough(keptPosition));
             provenPosition = Math.min(provenPosition, keptPosition);
@@ -162,7 +162,7 @@ final class ShardReplay {
     }
 
     private boolean isProven(LogPoint point) {
-        return point.getPosition() <= provenPosition && index.containsRecord(point.getEpoch(), point.getPosition());
+        return point.getPosition() <= provenPosition && index.containsRecord(Epoch.of(point), point.getPosition());
     }
 
     private void resetTo(LogPoint base) {
@@ -180,7 +180,7 @@ final class ShardReplay {
 
     private void recordEpoch(LogPoint point) {
         if (index.containsRecord(UNKNOWN_EPOCH, point.getPosition())) {
-            index.putRun(ChunkRun.createDamaged(point.getEpoch(), point.getPosition(), point.getPosition()));
+            index.putRun(ChunkRun.createDamaged(Epoch.of(point), point.getPosition(), point.getPosition()));
         }
     }
 
@@ -189,18 +189,18 @@ final class ShardReplay {
         LogSummary.Builder summary = LogSummary.newBuilder()
                 .setBase(index.getBase())
                 .setEndPosition(index.getBase().getPosition());
-        long epoch = index.getBase().getEpoch();
+        Epoch epoch = Epoch.of(index.getBase());
         for (int i = 0; i < index.getRunCount(); i++) {
             ChunkRun run = index.getRun(i);
-            if (run.epoch() == UNKNOWN_EPOCH) {
+            if (run.epoch().equals(UNKNOWN_EPOCH)) {
                 continue;
             }
             long nextPosition = summary.getEndPosition() + 1;
-            if (run.firstPosition() > nextPosition && run.epoch() != epoch) {
+            if (run.firstPosition() > nextPosition && !run.epoch().equals(epoch)) {
                 break;
             }
-            if (run.epoch() != epoch || summary.getEpochStartsCount() == 0) {
-                summary.addEpochStarts(Protos.createPoint(run.epoch(), nextPosition));
+            if (!run.epoch().equals(epoch) || summary.getEpochStartsCount() == 0) {
+                summary.addEpochStarts(run.epoch().createPoint(nextPosition));
             }
             epoch = run.epoch();
             summary.setEndPosition(run.lastPosition());
@@ -213,7 +213,7 @@ final class ShardReplay {
         ChunkIndex conformed = new ChunkIndex(summary.getBase());
         List<LogPoint> starts = summary.getEpochStartsList();
         for (int startIndex = 0; startIndex < starts.size(); startIndex++) {
-            long epoch = starts.get(startIndex).getEpoch();
+            Epoch epoch = Epoch.of(starts.get(startIndex));
             long firstPosition = starts.get(startIndex).getPosition();
             long lastPosition = startIndex + 1 < starts.size()
                     ? starts.get(startIndex + 1).getPosition() - 1
@@ -222,7 +222,7 @@ final class ShardReplay {
                     i < index.getRunCount() && index.getPositionBefore(i) < lastPosition;
                     i++) {
                 ChunkRun run = index.getRun(i);
-                if (run.epoch() == epoch && !run.isDamaged()) {
+                if (run.epoch().equals(epoch) && !run.isDamaged()) {
                     ChunkRun kept = run.slicePositions(
                             Math.max(run.firstPosition(), firstPosition), Math.min(run.lastPosition(), lastPosition));
                     extendWithDamage(conformed, epoch, kept.firstPosition() - 1);
@@ -242,7 +242,7 @@ final class ShardReplay {
         hasUnknownEpochs = false;
     }
 
-    private static void extendWithDamage(ChunkIndex target, long epoch, long lastPosition) {
+    private static void extendWithDamage(ChunkIndex target, Epoch epoch, long lastPosition) {
         if (target.getEndPosition() < lastPosition) {
             target.putRun(ChunkRun.createDamaged(epoch, target.getEndPosition() + 1, lastPosition));
         }

@@ -292,13 +292,13 @@ class JournalLogStoreTest {
     void distinguishesNewerFormatFromCorruption() {
         writeSegments();
         ByteBuffer content = ByteBuffer.wrap(disk.getContent(disk.listSegments().getLast()));
-        content.putInt(8, 3);
+        content.putInt(8, 4);
         CRC32C checksum = new CRC32C();
         checksum.update(content.array(), 0, 16);
         content.putInt(16, (int) checksum.getValue());
         assertThatThrownBy(() -> JournalLogStore.open(disk, loop, 300))
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("has formatVersion=3");
+                .hasMessageContaining("has formatVersion=4");
     }
 
     @Test

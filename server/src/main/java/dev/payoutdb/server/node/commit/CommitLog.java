@@ -1,9 +1,11 @@
 package dev.payoutdb.server.node.commit;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.Severity;
@@ -43,7 +45,7 @@ public final class CommitLog implements StateListener {
     private final ShardContext context;
     private final Scope scope;
     private final WitnessQuorum quorum;
-    private final long epoch;
+    private final Epoch epoch;
     private final RecordList.Builder openRecords = RecordList.newBuilder();
     private final BodyList.Builder openBodies = BodyList.newBuilder();
     private final PriorityQueue<Waiter> positionWaiters = new PriorityQueue<>(WAITER_ORDER);
@@ -70,7 +72,7 @@ public final class CommitLog implements StateListener {
     private final CoalescingTimer recordFlushTimer;
     private final CoalescingTimer confirmationTimer;
 
-    public CommitLog(ShardContext context, Scope scope, WitnessQuorum quorum, long epoch) {
+    public CommitLog(ShardContext context, Scope scope, WitnessQuorum quorum, Epoch epoch) {
         this.context = context;
         this.scope = scope;
         confirmationTimer = new CoalescingTimer(scope::schedule);
@@ -105,7 +107,12 @@ public final class CommitLog implements StateListener {
     }
 
     public long getEpoch() {
-        return epoch;
+        return epoch.number();
+    }
+
+    /** Returns whether {@code point} is a record of this epoch, which may be uncommitted. */
+    public boolean hasAppended(LogPoint point) {
+        return Epoch.of(point).equals(epoch) && point.getPosition() <= endPosition;
     }
 
     public CommitTimes getCommitTimes() {
@@ -284,7 +291,8 @@ public final class CommitLog implements StateListener {
             return;
         }
         LogChunk chunk = LogChunk.newBuilder()
-                .setEpoch(epoch)
+                .setEpoch(epoch.number())
+                .setEpochId(epoch.id())
                 .setFirstPosition(endPosition - recordCount + 1)
                 .setRecordCount(recordCount)
                 // Stored times use 0 for "not yet".

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.commit;
 
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -146,7 +145,7 @@ final class WitnessRefill {
                     long position = chunks.getFirst().getFirstPosition() - 1;
                     link.sendRefill(appendFactory
                             .get()
-                            .setPrevious(Protos.createPoint(LogSummaries.getEpochAt(fullLog, position), position))
+                            .setPrevious(LogSummaries.getPointAt(fullLog, position))
                             .setResetToPrevious(position == fullLog.getBase().getPosition())
                             .addAllChunks(chunks));
                 }

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.failover;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.EpochGrant;
@@ -394,6 +395,7 @@ public final class Candidacy {
                 log.getEnd().getPosition());
         LogChunk chunk = LogChunk.newBuilder()
                 .setEpoch(grant.getEpoch())
+                .setEpochId(Epoch.of(grant).id())
                 .setFirstPosition(log.getEnd().getPosition() + 1)
                 .setRecordCount(1)
                 .setTimestampMs(context.getWallClockMs())

@@ -134,10 +134,10 @@ final class GapCopy {
             if (chunk.getFirstPosition() != copiedPosition + 1) {
                 continue;
             }
-            LogPoint last = Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
+            LogPoint last = Protos.getLastPoint(chunk);
             // Only a committed record disproves this node's own tail, which a seal could otherwise still select.
             boolean displacesTail = chunk.getFirstPosition() <= log.getEnd().getPosition()
-                    && log.getEpochAt(chunk.getFirstPosition()) != chunk.getEpoch();
+                    && !log.contains(Protos.getFirstPoint(chunk));
             if (LogSummaries.contains(plan.evidence(), last)
                     && (!displacesTail || last.getPosition() <= plan.committedPosition())) {
                 ChunkWriter.storeChunk(log, chunk);

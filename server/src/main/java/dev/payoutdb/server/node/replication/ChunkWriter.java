@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.replication;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.storage.log.ShardLog;
 import org.slf4j.Logger;
@@ -22,7 +23,7 @@ public final class ChunkWriter {
                 position,
                 log.getCommittedPosition());
         if (position <= log.getEnd().getPosition()) {
-            if (log.getEpochAt(position) == chunk.getEpoch()) {
+            if (log.contains(Protos.getFirstPoint(chunk))) {
                 if (log.isDamagedAt(position) || (log.areBodiesMissing(position) && !chunk.getBodiesMissing())) {
                     log.replaceChunk(chunk);
                 }

@@ -220,10 +220,8 @@ public final class LogFetcher {
     private FetchReply removeCommittedChunks(FetchReply reply) {
         LogPoint committed = context.getCommitted();
         List<LogChunk> chunks = reply.getChunksList();
-        int index = Iterables.indexOf(
-                chunks,
-                chunk -> chunk.getEpoch() == committed.getEpoch()
-                        && Protos.getLastPosition(chunk) == committed.getPosition());
+        int index =
+                Iterables.indexOf(chunks, chunk -> Protos.getLastPoint(chunk).equals(committed));
         return index < 0
                 ? reply
                 : reply.toBuilder()

@@ -132,10 +132,7 @@ public final class LogServer implements StateListener {
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
         } else if (fetch.getMaxBytes() == 0) {
             reply.setResult(FetchReply.Result.CHUNKS);
-        } else if (!hasOtherHistory
-                && previous.getPosition() < committedPosition
-                && previous.getPosition() >= log.getBase().getPosition()
-                && log.getEpochAt(previous.getPosition()) == previous.getEpoch()) {
+        } else if (!hasOtherHistory && previous.getPosition() < committedPosition && log.contains(previous)) {
             reply.setResult(FetchReply.Result.CHUNKS);
             long endPosition = pacer.grantRecords(follower, previous.getPosition());
             if (endPosition == previous.getPosition()) {

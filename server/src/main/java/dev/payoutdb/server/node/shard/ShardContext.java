@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.shard;
 
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.runtime.Environment;
@@ -53,7 +52,7 @@ public record ShardContext(
     }
 
     public LogPoint getLogPoint(long position) {
-        return Protos.createPoint(getLog().getEpochAt(position), position);
+        return getLog().getPointAt(position);
     }
 
     /** Returns this node's topology, with the shard's values in force in place of those of its file. */

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -53,8 +53,7 @@ public record ShardFiller(long payoutCount, int accountCount, boolean hasRandomK
             long firstBlock = Math.ceilDiv(existingCount, SyntheticLog.BLOCK_PAYOUT_COUNT);
             LogPoint end = store.getLogEnd();
             SyntheticLog log = new SyntheticLog(
-                    Protos.createPoint(
-                            end.getEpoch(), end.getPosition() - firstBlock * SyntheticLog.BLOCK_RECORD_COUNT),
+                    Epoch.of(end).createPoint(end.getPosition() - firstBlock * SyntheticLog.BLOCK_RECORD_COUNT),
                     accountCount,
                     hasRandomKeys);
             long blockCount = Math.ceilDiv(payoutCount, SyntheticLog.BLOCK_PAYOUT_COUNT);

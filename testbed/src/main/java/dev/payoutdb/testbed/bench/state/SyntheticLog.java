@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.bench.state;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.BatchOutcome;
@@ -74,7 +75,7 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
 
     /** Returns the claims, payouts, batches and outcomes of {@link #BLOCK_PAYOUT_COUNT} payouts. */
     private List<LogChunk> createBlock(long blockIndex) {
-        ChunkList chunks = new ChunkList(start.getEpoch(), start.getPosition() + 1 + blockIndex * BLOCK_RECORD_COUNT);
+        ChunkList chunks = new ChunkList(Epoch.of(start), start.getPosition() + 1 + blockIndex * BLOCK_RECORD_COUNT);
         long firstIndex = blockIndex * BLOCK_PAYOUT_COUNT;
         List<String> keys = new ArrayList<>();
         while (keys.size() < BLOCK_PAYOUT_COUNT) {
@@ -136,17 +137,18 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
         final List<LogChunk> closed = new ArrayList<>();
         final RecordList.Builder records = RecordList.newBuilder();
         final BodyList.Builder bodies = BodyList.newBuilder();
-        final long epoch;
+        final Epoch epoch;
         long nextPosition;
 
-        ChunkList(long epoch, long firstPosition) {
+        ChunkList(Epoch epoch, long firstPosition) {
             this.epoch = epoch;
             nextPosition = firstPosition;
         }
 
         void closeChunk() {
             closed.add(LogChunk.newBuilder()
-                    .setEpoch(epoch)
+                    .setEpoch(epoch.number())
+                    .setEpochId(epoch.id())
                     .setFirstPosition(nextPosition)
                     .setRecordCount(records.getRecordsCount())
                     .setTimestampMs(System.currentTimeMillis())

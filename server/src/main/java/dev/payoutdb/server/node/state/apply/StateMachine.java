@@ -159,9 +159,7 @@ public final class StateMachine {
     private void alignLog() {
         LogPoint applied = state.getApplied();
         long position = applied.getPosition();
-        if (position < log.getBase().getPosition()
-                || position > log.getEnd().getPosition()
-                || log.getEpochAt(position) != applied.getEpoch()) {
+        if (!log.contains(applied)) {
             LOG.info("The log does not contain applied position={}, and restarts there", position);
             log.reset(applied);
         } else if (hasUncommittedBodilessChunk(position)) {

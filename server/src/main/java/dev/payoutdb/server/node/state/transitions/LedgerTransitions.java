@@ -42,10 +42,10 @@ final class LedgerTransitions {
     }
 
     /** Applies one slice of an epoch start, and returns whether it is complete. A recent, whole gap takes one slice. */
-    boolean applyEpochStart(EpochStart start, RecordStamp stamp) {
+    boolean applyEpochStart(EpochStart start, int epochId, RecordStamp stamp) {
         StateHeader.Builder header = state.tables.header;
         if (!header.hasLedgerOpeningPosition()) {
-            addLedger(start, stamp);
+            addLedger(start, epochId, stamp);
             header.setLedgerOpeningPosition(start.getReplayPosition());
         }
         Ledger ledger = state.ledgers.getForUpdate(stamp.epoch());
@@ -64,10 +64,11 @@ final class LedgerTransitions {
         return true;
     }
 
-    private void addLedger(EpochStart start, RecordStamp stamp) {
+    private void addLedger(EpochStart start, int epochId, RecordStamp stamp) {
         long endPosition = stamp.position() - 1;
         state.ledgers.add(StoredLedger.newBuilder()
                 .setNewEpoch(stamp.epoch())
+                .setEpochId(epochId)
                 .setOldEpoch(state.getApplied().getEpoch())
                 .setStart(start)
                 .setEndPosition(endPosition)

@@ -83,7 +83,7 @@ public final class RecordApplier {
                                 record.getEpochStart().getSetPinned(),
                                 record.getEpochStart().getAttribution());
                     }
-                    if (!ledgers.applyEpochStart(record.getEpochStart(), stamp)) {
+                    if (!ledgers.applyEpochStart(record.getEpochStart(), chunk.getEpochId(), stamp)) {
                         return false;
                     }
                     applyQuarantine(record.getEpochStart(), stamp);
@@ -115,7 +115,7 @@ public final class RecordApplier {
         if (header.hasRestoredFrom()) {
             header.clearRestoredFrom();
         }
-        header.setApplied(Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk)));
+        header.setApplied(Protos.getLastPoint(chunk));
         return true;
     }
 
