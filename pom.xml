@@ -17,14 +17,17 @@
     <module>testbed</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>test-support</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <test.jvm.arguments>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.arguments>
-    <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.*</errorprone.arguments>
+    <test.jvm.arguments>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.arguments>
+    <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/lint/generated-sources/.*</errorprone.arguments>
+    <!-- Under Maven, the *Test classes run in one JVM for each 8 processors. -->
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -240,12 +243,10 @@
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
       </plugin>
-      <!-- The *Test classes run in one JVM for each 8 processors. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <forkCount>0.125C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <argLine>${test.jvm.arguments}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
@@ -304,6 +305,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- A directory of its own lets this profile run while tests use target/. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -64,19 +64,30 @@ delete_unused_runtimes() {
   done
 }
 
+get_runtime_directory() {
+  echo "$root_directory/build/runtime/$(compute_source_checksum)"
+}
+
+# Copies the packaged jars to the runtime directory $1, unless it exists. The caller holds the build lock.
+copy_runtime() {
+  [[ ! -d $1 ]] || return 0
+  delete_unused_runtimes
+  rm -rf "$1.tmp"
+  cp -R "$root_directory/cli/target/lib" "$1.tmp" &&
+    cp -R "$root_directory/server/src/main/resources/jvm" "$1.tmp/jvm" &&
+    mv "$1.tmp" "$1"
+}
+
 # Prints the directory of the jars that match the sources, and builds it first if it does not exist. It is an immutable
 # copy of cli/target/lib, so that neither a later build nor 'mvn clean' changes the jars of a running process.
 build_runtime() (
-  runtime=$root_directory/build/runtime/$(compute_source_checksum)
+  runtime=$(get_runtime_directory)
   [[ -d $runtime ]] || lock_build || exit 1
   if [[ ! -d $runtime ]]; then
     echo "Building payoutdb. The first build downloads its dependencies." >&2
-    rm -rf "$root_directory/cli/target/lib" "$runtime.tmp"
+    rm -rf "$root_directory/cli/target/lib"
     run_maven --quiet --projects cli --also-make -Dmaven.test.skip=true package >&2 9>&- || fail "The build failed."
-    delete_unused_runtimes
-    cp -R "$root_directory/cli/target/lib" "$runtime.tmp" || exit 1
-    cp -R "$root_directory/server/src/main/resources/jvm" "$runtime.tmp/jvm" || exit 1
-    mv "$runtime.tmp" "$runtime" || exit 1
+    copy_runtime "$runtime" || exit 1
   fi
   echo "$runtime"
 )

@@ -2,6 +2,7 @@ package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.testbed.cluster.ClassArchive;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import java.io.IOException;
@@ -109,13 +110,16 @@ class DocumentationIT {
         Path launcher = Files.writeString(binDirectory.resolve("payoutdb"), """
                 #!/usr/bin/env bash
                 [[ "$1 $2" == "cluster up" ]] && set -- "$@" --jvm-options '*=%s' %s
-                exec "$JAVA_HOME/bin/java" %s --enable-native-access=ALL-UNNAMED -cp '%s/*' %s "$@"
+                exec "$JAVA_HOME/bin/java" %s %s --enable-native-access=ALL-UNNAMED -cp '%s/*' %s "$@"
                 """.formatted(
                         ClusterOptions.QUICK_START_JVM_OPTION,
                         ClusterOptions.isSmallMachine()
                                 ? "--setting failure_timeout_ms=" + ClusterOptions.SMALL_MACHINE_FAILURE_TIMEOUT_MS
                                 : "",
                         ClusterOptions.QUICK_START_JVM_OPTION,
+                        ClassArchive.getJvmOptions().stream()
+                                .map(option -> "'" + option + "'")
+                                .collect(Collectors.joining(" ")),
                         ROOT.resolve("cli/target/lib"),
                         PayoutdbCommand.class.getName()));
         assertThat(launcher.toFile().setExecutable(true)).isTrue();

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Builds the command line of each process, with this JVM's Java installation and class path. */
+/** Builds the command line of each process, with this JVM's Java installation, class path and class archive. */
 final class LaunchCommands {
     private static final List<String> PROXY_JVM_OPTIONS =
             List.of("-Xms64m", "-Xmx512m", "-XX:MaxDirectMemorySize=8g", "-XX:+UseSerialGC");
@@ -125,6 +125,7 @@ final class LaunchCommands {
     private static List<String> createJavaCommand(List<String> jvmOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ClassArchive.getJvmOptions());
         command.addAll(jvmOptions);
         command.add("-cp");
         command.add(Splitter.on(File.pathSeparator)

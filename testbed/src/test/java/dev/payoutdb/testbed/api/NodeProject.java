@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 
 /** Runs the scripts of src/test/node with Node.js. */
 final class NodeProject {
-    private static final Path DIRECTORY = Path.of("src/test/node");
+    /** The working directory is that of testbed under Maven, and that of cli under bin/test. */
+    private static final Path DIRECTORY = Path.of("../testbed/src/test/node");
+
     private static final long TIMEOUT_SECONDS = 300;
 
     private NodeProject() {}
