@@ -1,5 +1,6 @@
 package dev.payoutdb.core.payout;
 
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 
@@ -16,15 +17,16 @@ public enum CancellationGroup {
     SUPERSEDED;
 
     public static CancellationGroup classify(StoredPayoutOrBuilder payout) {
-        if (PayoutOutcomes.isOwed(payout)) {
-            return payout.getState() == PayoutState.DECLINED ? TOO_LATE : UNDECIDED;
-        }
-        if (!PayoutOutcomes.isWithdrawn(payout)) {
-            return payout.getState() == PayoutState.PAID ? TOO_LATE : SUPERSEDED;
-        }
-        if (PayoutOutcomes.isDisputed(payout) || PayoutOutcomes.isWrittenOffByOperator(payout)) {
-            return TOO_LATE;
-        }
-        return payout.getCancelledByKey() ? CANCELLED_EARLIER : STOPPED;
+        return classify(PayoutLifecycle.from(payout));
+    }
+
+    public static CancellationGroup classify(PayoutLifecycle payout) {
+        return switch (payout.getWageStatus()) {
+            case PENDING, UNCERTAIN -> UNDECIDED;
+            case FAILED, DISPUTED -> payout.getState() == PayoutState.DECLINED ? TOO_LATE : UNDECIDED;
+            case PAID, CANCELLED_DISPUTED, WRITTEN_OFF -> TOO_LATE;
+            case PAID_EARLIER, REPLACED -> SUPERSEDED;
+            case CANCELLED -> payout.isStoppedByPayRun() ? STOPPED : CANCELLED_EARLIER;
+        };
     }
 }

@@ -3,6 +3,7 @@ package dev.payoutdb.core.payout;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.WageRefusals;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +33,7 @@ public final class Reissues {
         }
         return original.getReplacedBy().equals(deriveKey(original.getEvidence().getIdempotencyKey()))
                 ? Optional.empty()
-                : PayoutOutcomes.findWithheldReplacementRefusal(original);
+                : WageRefusals.findRefusalForWithheldKey(original);
     }
 
     /** Returns whether {@code payout} is an unresolved reissue. No client has its request, but the payout that it replaces may. */

@@ -235,7 +235,8 @@ class CancellationTest extends ForcedScenario {
         assertThat(tryWrite(createSession(), Reissues.createRequest(resolved))).isInstanceOf(Result.Failure.class);
 
         assertThat(cancelPayRun()).containsExactly(PayoutState.CANCELLED);
-        assertThat(readPayout(key)).matches(PayoutOutcomes::isWithdrawn);
+        assertThat(readPayout(key))
+                .matches(payout -> PayoutOutcomes.getWageStatus(payout).isWithdrawn());
     }
 
     @SeededTest
@@ -261,7 +262,8 @@ class CancellationTest extends ForcedScenario {
             runUntil("the cancellation is answered", () -> !replies.isEmpty());
 
             boolean isStopped = results.getFirst() instanceof Result.Success
-                    && PayoutOutcomes.isWithdrawn(readPayout(replacement.getIdempotencyKey()));
+                    && PayoutOutcomes.getWageStatus(readPayout(replacement.getIdempotencyKey()))
+                            .isWithdrawn();
             assertThat(replies.getFirst().orElseThrow().getStoppedCount())
                     .as("delay_ms=%d", delayMs)
                     .isEqualTo(isStopped ? 1 : 0);

@@ -221,20 +221,20 @@ class FirstReadTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing links the correction to the cancelled payout, and the new bank's log is read later",
-            withExceptions = AssertionError.class)
     void sendsNoCorrectionOfACancelledPayoutThatTheNewBankPaid() {
-        runSetUp(() -> {
-            PayoutRequest request = cancelBeforeChangeOfBank();
-            write(
-                    createSession(),
-                    request.toBuilder().setIdempotencyKey("correction").build());
-            cluster.runFor(2 * LAG_MS);
-            awaitReceipts(List.of(writePayout()));
-        });
+        PayoutRequest request = cancelBeforeChangeOfBank();
+        write(
+                createSession(),
+                request.toBuilder().setIdempotencyKey("correction").build());
 
+        cluster.runFor(2 * LAG_MS);
+
+        awaitReceipts(List.of(writePayout()));
         assertThat(bank.findReceipt("correction")).isNull();
+        assertThat(awaitState("correction", PayoutState.UNCERTAIN)
+                        .getConflictingReceipts(0)
+                        .getExplanation())
+                .contains(request.getIdempotencyKey());
     }
 
     /** Returns a payout that is confirmed as cancelled, and whose receipt the running first read is about to find. */

@@ -83,7 +83,8 @@ class LostReplacementTest extends ForcedScenario {
 
         assertThat(keys.stream().map(this::readPayout))
                 .noneMatch(PayoutOutcomes::isOwed)
-                .noneMatch(PayoutOutcomes::isDisputed)
+                .noneMatch(payout -> payout.getState() != PayoutState.PAID
+                        && (payout.getReplacesPaidPayout() || PayoutOutcomes.mayBePaid(payout)))
                 .noneMatch(StoredPayout::getConflictOpen);
         assertThat(bank.getReceipts()).hasSize(1);
     }

@@ -2,6 +2,8 @@ package dev.payoutdb.server.node.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.lifecycle.PayoutEvent;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -12,7 +14,6 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
@@ -99,9 +100,9 @@ final class PayRunCanceller {
     }
 
     private void appendSweep(List<String> keys, boolean needsIndex) {
+        PayoutEvent cancellation = new PayoutEvent.PayRunCancelled(Attribution.getDefaultInstance(), false);
         List<String> sweptKeys = keys.stream()
-                .filter(key -> PayoutRules.isProvenUnsent(state.getPayoutView(key))
-                        || PayoutRules.isWrittenOffBySweep(state.getPayoutView(key)))
+                .filter(key -> PayoutLifecycle.from(state.getPayoutView(key)).isChangedBy(cancellation))
                 .toList();
         if (needsIndex || !sweptKeys.isEmpty()) {
             recordPositions.add(commitLog.append(LogRecord.newBuilder()

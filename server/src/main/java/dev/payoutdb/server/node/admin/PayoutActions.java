@@ -1,8 +1,11 @@
 package dev.payoutdb.server.node.admin;
 
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.lifecycle.WageRefusals;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.LogRecord;
@@ -13,6 +16,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ReplacementRules;
+import dev.payoutdb.server.node.state.RequestRules;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
@@ -44,7 +48,7 @@ final class PayoutActions {
         return beginAction(
                 action,
                 resolution.getIdempotencyKey(),
-                payout -> state.permitsResolution(payout, resolution),
+                payout -> RequestRules.permitsResolution(state, payout, resolution),
                 payout -> describeResolution(action, payout));
     }
 
@@ -57,7 +61,7 @@ final class PayoutActions {
                 && payout.getBankConfirmation().equals(resolution.getBankConfirmation())) {
             return AdminResult.newBuilder();
         }
-        Optional<String> refusal = state.findResolutionRefusal(payout, resolution.getState());
+        Optional<String> refusal = RequestRules.findResolutionRefusal(state, payout, resolution.getState());
         return payout.getVersion() == resolution.getExpectedVersion() && refusal.isPresent()
                 ? createRefusal(refusal.get())
                 : createVersionConflict(resolution.getExpectedVersion(), payout);
@@ -67,7 +71,7 @@ final class PayoutActions {
         ConflictSettlement settlement = action.getSettleConflict();
         Predicate<StoredPayout> hasEffect = payout -> payout.getConflictOpen()
                 || (settlement.getReceiptsReversed()
-                        && PayoutOutcomes.findPayingConflict(payout).isPresent());
+                        && PayoutLifecycle.from(payout).conflicts().findPaying().isPresent());
         return beginAction(
                 action,
                 settlement.getIdempotencyKey(),
@@ -87,17 +91,15 @@ final class PayoutActions {
         if (refusal.isPresent()) {
             return refusal::get;
         }
-        // An action without effect is recorded too, unless the log has it with the same actor and reason.
-        Predicate<StoredPayout> isRepetition = payout ->
-                action.getAttribution().equals(payout.getCancelledBy()) && !PayoutRules.isCancelledOnlyByPayRun(payout);
+        Attribution requester = action.getAttribution();
+        Predicate<StoredPayout> isRepetition =
+                payout -> requester.equals(payout.getCancelledBy()) && !isChangedByCancellation(payout, requester);
         StoredPayout before = state.findPayout(action.getCancelIdempotencyKey());
-        // A second deferred cancellation would replace the first one's attribution. Its repetition is recorded.
+        // An action without effect is recorded too, unless the log has it with the same actor and reason.
         boolean isRecorded = before != null
-                && !(state.defersCancellations() && before.hasDeferredCancellation())
-                && (state.isCancellable(before)
-                        || (PayoutRules.isCancelledUnsent(before)
-                                && !PayoutOutcomes.mayBePaid(before)
-                                && !isRepetition.test(before)));
+                && !PayoutOutcomes.mayBePaid(before)
+                && (isChangedByCancellation(before, requester)
+                        || (PayoutLifecycle.from(before).isCancelledUnsent() && !isRepetition.test(before)));
         return beginAction(action, action.getCancelIdempotencyKey(), _ -> isRecorded, payout -> {
             AdminResult.Builder result = describeCancellation(payout);
             return result.getCode() != Code.OK || isRecorded || isRepetition.test(payout)
@@ -105,6 +107,12 @@ final class PayoutActions {
                     : AdminResults.create(
                             Code.NOT_PRIMARY, "The payout was stopped during the request. Send it again.");
         });
+    }
+
+    private boolean isChangedByCancellation(StoredPayout payout, Attribution requester) {
+        return RequestRules.createCancellation(state, payout, requester)
+                .filter(PayoutLifecycle.from(payout)::isChangedBy)
+                .isPresent();
     }
 
     private static AdminResult.Builder createUnconfirmedResult(String effect) {
@@ -116,9 +124,10 @@ final class PayoutActions {
     }
 
     private AdminResult.Builder describeCancellation(StoredPayout payout) {
-        Optional<ConflictingReceipt> conflict = PayoutOutcomes.findPayingConflict(payout);
+        Optional<ConflictingReceipt> conflict =
+                PayoutLifecycle.from(payout).conflicts().findPaying();
         if (conflict.isPresent()) {
-            return createRefusal(PayoutOutcomes.describePayingConflict(conflict.get()));
+            return createRefusal(WageRefusals.describePayingConflict(conflict.get()));
         }
         if (payout.getState() == PayoutState.CANCELLED) {
             return payout.hasResolvedBy()
@@ -128,6 +137,14 @@ final class PayoutActions {
         }
         if (state.isCancellable(payout) && payout.hasDeferredCancellation()) {
             return createUnconfirmedResult("The cancellation is recorded, and the payout will not be sent.");
+        }
+        if (payout.hasDeferredCancellation()
+                && state.getLedgers().mayRepeatLostOrders()
+                && PayoutLifecycle.from(payout).isOpen()) {
+            return AdminResults.create(
+                            Code.OUTCOME_UNKNOWN,
+                            "The cancellation is recorded, and the payout will not be sent from now on. But the shard has no proof that it is unsent. Once the bank confirms that, resolve it as cancelled, which completes the cancellation.")
+                    .setPartlyApplied(true);
         }
         if (state.isCancellable(payout)) {
             return AdminResults.create(

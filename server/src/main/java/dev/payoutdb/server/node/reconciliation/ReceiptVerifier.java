@@ -193,7 +193,7 @@ final class ReceiptVerifier {
     /** Returns whether {@code returned} is a return, and the first evidence that the bank has paid {@code payout}, which is in no batch. */
     private boolean isReturnOfUnsentPayout(Receipt returned, StoredPayoutOrBuilder payout) {
         return !returned.getReturnedReceiptId().isEmpty()
-                && (PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy())
+                && PayoutRules.hasNoSend(payout)
                 && payout.getReceiptId().isEmpty()
                 && !unappliedReceipts.containsKey(returned.getIdempotencyKey())
                 && !PayoutReturns.hasReceipt(payout, returned.getReturnedReceiptId());
@@ -269,7 +269,7 @@ final class ReceiptVerifier {
                     payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout), receipt);
         }
         String secondReceipt = addToOutcome(receipt, outcome);
-        boolean isUnsent = PayoutRules.isProvenUnsent(payout) || payout.hasCancelledBy();
+        boolean isUnsent = PayoutRules.hasNoSend(payout);
         if (secondReceipt == null
                 && isUnsent
                 && !hasUnknownRange

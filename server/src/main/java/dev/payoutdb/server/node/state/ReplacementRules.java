@@ -2,6 +2,8 @@ package dev.payoutdb.server.node.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.lifecycle.WageRefusals;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -28,8 +30,8 @@ public final class ReplacementRules {
                             .formatted(original.getEvidence().getIdempotencyKey()));
         }
         Optional<String> refusal = state.ledgers.isWithheld(replacementKey)
-                ? PayoutOutcomes.findWithheldReplacementRefusal(original)
-                : PayoutOutcomes.findReplacementRefusal(original)
+                ? WageRefusals.findRefusalForWithheldKey(original)
+                : WageRefusals.findRefusal(original)
                         .or(() -> findCountermand(
                                 state, replacementKey, original.getEvidence().getIdempotencyKey()))
                         .or(() -> findDeferredCancellationRefusal(original, replacementKey));
@@ -90,7 +92,8 @@ public final class ReplacementRules {
     /** Returns whether {@code payout} may be written off, by itself or together with its unsent or failed replacement. */
     public static boolean permitsWriteOff(ShardState state, StoredPayoutOrBuilder payout) {
         StoredPayoutOrBuilder last = getLastOfChain(state, payout);
-        return PayoutRules.permitsWriteOff(last) || (!payout.getReplacedBy().isEmpty() && state.isCancellable(last));
+        return PayoutLifecycle.from(last).permitsWriteOff()
+                || (!payout.getReplacedBy().isEmpty() && state.isCancellable(last));
     }
 
     /**
@@ -158,8 +161,8 @@ public final class ReplacementRules {
         StoredPayoutOrBuilder member = originalKey.isEmpty() ? null : state.findPayoutView(originalKey);
         while (member != null) {
             PayoutEvidence evidence = member.getEvidence();
-            if (member.hasWrittenOffBy()) {
-                return Optional.of(PayoutOutcomes.describeWriteOff(member));
+            if (PayoutOutcomes.isWrittenOffByOperator(member)) {
+                return Optional.of(WageRefusals.describeWriteOff(member));
             }
             repeatsRequest &= successorKey.equals(Reissues.deriveKey(evidence.getIdempotencyKey()));
             String payRunId = getPossiblePayRunId(state, member);
@@ -181,7 +184,7 @@ public final class ReplacementRules {
     }
 
     /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. Release 0.4.0 left some returned payouts paid, with a conflicting receipt or without a trace. */
-    private static boolean mayBeRepaidWithoutLink(ShardState state, StoredPayoutOrBuilder payout) {
+    public static boolean mayBeRepaidWithoutLink(ShardState state, StoredPayoutOrBuilder payout) {
         boolean isOfFormatVersion1 = state.ledgers.isOfFormatVersion1(payout);
         boolean mayHaveStayedPaid = payout.getConflictingReceiptsCount() > 0
                 || payout.getBankReturn().getRecordedAfterUpgrade();

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -8,9 +9,7 @@ import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReceiptConflict;
-import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -26,7 +25,6 @@ import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.migration.StateMigration;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
-import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
 import dev.payoutdb.server.node.state.store.ChangeIndex;
@@ -117,8 +115,18 @@ public final class ShardState implements StateView {
         return Protos.parse(StateHeader.parser(), header).getApplied();
     }
 
+    /** Throws if a later release has selected {@code rulesVersion}. Applying its records with other rules would silently diverge. */
+    public static void checkRulesVersion(int rulesVersion) {
+        checkState(
+                Integer.compareUnsigned(rulesVersion, RULES_VERSION) <= 0,
+                "The shard has rules_version=%s, and this release implements only versions up to %s. Upgrade this node.",
+                Integer.toUnsignedString(rulesVersion),
+                RULES_VERSION);
+    }
+
     private void load() {
         tables = new StateTables(store, clusterId, shard);
+        checkRulesVersion(tables.header.getRulesVersion());
         ledgers = new LedgerBook(tables.ledgers, getApplied().getPosition());
         openBatches = tables.batches.scanAll();
     }
@@ -192,9 +200,7 @@ public final class ShardState implements StateView {
         if (row == null) {
             return null;
         }
-        StoredPayout payout = ledgers.ranges.addMemberships(row);
-        // A resolution that an earlier release committed names the version that it showed.
-        return usesRulesOfVersion4() ? ledgers.raiseSupersededVersion(payout) : payout;
+        return ledgers.raiseSupersededVersion(ledgers.ranges.addMemberships(row));
     }
 
     /** Returns the version that clients see of the payout of {@code row}. */
@@ -251,19 +257,6 @@ public final class ShardState implements StateView {
         return Optional.of(new QueryPrefetcher(this, store));
     }
 
-    /**
-     * Returns false while the records of an earlier release are applied. Other nodes may have applied those with that
-     * release, so a transition that has changed since must keep its old result for them.
-     */
-    public boolean usesRulesOfVersion4() {
-        return tables.header.getRulesVersion() >= 4;
-    }
-
-    /** As {@link #usesRulesOfVersion4}, for the transitions that have changed since release 0.5.0. */
-    public boolean usesRulesOfVersion5() {
-        return tables.header.getRulesVersion() >= 5;
-    }
-
     /** Returns whether the log began in a release without pay runs and manifests, or has lost records. */
     public boolean mayLackPayRuns() {
         return ledgers.getAll().stream()
@@ -286,11 +279,6 @@ public final class ShardState implements StateView {
         return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
     }
 
-    /** Returns whether any payout that {@code replacement} replaces, directly or through a chain, may be paid. */
-    public boolean replacesPaidPayout(PayoutEvidence replacement) {
-        return PayoutRules.replacesPaidPayout(replacement, this::findPayoutView);
-    }
-
     public UnexplainedReceipts getUnexplainedReceipts() {
         return tables.unexplainedReceipts;
     }
@@ -300,43 +288,20 @@ public final class ShardState implements StateView {
      * an earlier system paid them. Afterwards their batch or a repetition cancels them.
      */
     public boolean defersCancellations() {
-        return usesRulesOfVersion5()
-                && (ledgers.isBlockedBy(Blocker.FIRST_READ_PENDING)
-                        || (!getConfiguration().isEmpty()
-                                && !hasReadReceiptLog(getConfiguration().getProvider())));
+        return (ledgers.isBlockedBy(Blocker.FIRST_READ_PENDING)
+                || (!getConfiguration().isEmpty()
+                        && !hasReadReceiptLog(getConfiguration().getProvider())));
     }
 
     /** Returns whether this cluster is certain not to have sent {@code payout}, under its own key or a replacement's. */
     public boolean isCancellable(StoredPayoutOrBuilder payout) {
         return PayoutRules.isProvenUnsent(payout)
-                && !ledgers.isAccountWithheld(payout.getEvidence().getAccountId())
-                && permits(usesRulesOfVersion5() ? ShardOperation.CANCEL : ShardOperation.PROVE_UNSENT);
+                && knowsSends(payout.getEvidence().getAccountId());
     }
 
-    /** Returns whether {@code resolution} closes {@code payout}. */
-    public boolean permitsResolution(StoredPayoutOrBuilder payout, Resolution resolution) {
-        long expectedVersion = resolution.getExpectedVersion();
-        return (getVersion(payout) == expectedVersion
-                        || (mayLackResolution(payout) && ledgers.mayBeLostVersion(expectedVersion)))
-                && findResolutionRefusal(payout, resolution.getState()).isEmpty();
-    }
-
-    /** Returns why an operator may not record {@code result} for {@code payout}. */
-    public Optional<String> findResolutionRefusal(StoredPayoutOrBuilder payout, PayoutState result) {
-        return mayLackResolution(payout) ? Optional.empty() : PayoutRules.findResolutionRefusal(payout, result);
-    }
-
-    /** Returns whether {@code payout} may look unsent only because its batch and its resolution are lost, and it has no receipt. */
-    private boolean mayLackResolution(StoredPayoutOrBuilder payout) {
-        return ledgers.awaitsLostOrders() && (isCancellable(payout) || isStoppedSinceLoss(payout));
-    }
-
-    /** The repeated cancellation of a pay run stops a payout that the lost cancellation found uncertain. */
-    private boolean isStoppedSinceLoss(StoredPayoutOrBuilder payout) {
-        return PayoutRules.isCancelledUnsent(payout)
-                && PayoutSummary.create(payout).isStopped()
-                && ledgers.mayBeLostVersion(getVersion(payout))
-                && permits(ShardOperation.PROVE_UNSENT);
+    /** Returns whether the log has every send of this cluster to {@code accountId}. */
+    public boolean knowsSends(String accountId) {
+        return !ledgers.isAccountWithheld(accountId) && permits(ShardOperation.CANCEL);
     }
 
     /** Returns the payouts that are still owed, by currency and state. Their gap status is unresolved or unset. */

@@ -8,7 +8,7 @@ import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static dev.payoutdb.server.node.state.TestRecords.loseAndResolve;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.lifecycle.WageRefusals;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.ConflictingReceipt;
@@ -53,7 +53,7 @@ class ResultTransitionsTest {
         assertThat(state.getPayout("key")).isEqualTo(returned);
         assertThat(returned.getState()).isEqualTo(PayoutState.DECLINED);
         assertThat(returned.getBankReturn().getCode()).isEqualTo("R02");
-        assertThat(PayoutOutcomes.findReplacementRefusal(returned)).isEmpty();
+        assertThat(WageRefusals.findRefusal(returned)).isEmpty();
     }
 
     @Test
@@ -68,8 +68,7 @@ class ResultTransitionsTest {
         assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.UNCERTAIN);
         applyReturn("other");
         loseAndResolve(state, "key", PayoutState.CANCELLED);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
-                .isEmpty();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isEmpty();
     }
 
     @Test
@@ -77,8 +76,7 @@ class ResultTransitionsTest {
         cancelAndReplace();
         applyConflict("other");
         assertThat(state.getPayout("replacement").getState()).isEqualTo(PayoutState.CANCELLED);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("replacement")))
-                .isPresent();
+        assertThat(WageRefusals.findRefusal(state.getPayout("replacement"))).isPresent();
         assertThat(state.getHeader().getConflictCount()).isEqualTo(1);
     }
 
@@ -91,8 +89,7 @@ class ResultTransitionsTest {
         assertThat(state.scanFailed(0, 10))
                 .extracting(IndexEntry::idempotencyKey)
                 .containsExactly("replacement");
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("replacement")))
-                .isEmpty();
+        assertThat(WageRefusals.findRefusal(state.getPayout("replacement"))).isEmpty();
     }
 
     @Test
@@ -101,7 +98,7 @@ class ResultTransitionsTest {
         applyReceipt(state, "key", false);
         applyConflict("second");
         applyReturn("receipt");
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")).orElseThrow())
+        assertThat(WageRefusals.findRefusal(state.getPayout("key")).orElseThrow())
                 .contains("receipt_id=second");
         assertThat(state.getOwedTotals()).extracting(Total::getState).containsExactly(PayoutState.DECLINED);
     }

@@ -5,6 +5,7 @@ import static dev.payoutdb.server.node.state.TestRecords.loseAndResolve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
+import dev.payoutdb.core.lifecycle.WageRefusals;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
@@ -76,16 +77,12 @@ class ReturnTransitionsTest {
                 }
                 StoredPayout payout = state.findPayout(key);
                 if (payout != null && returnedAmount != WAGE) {
-                    assertThat(PayoutOutcomes.findReplacementRefusal(payout))
-                            .as(key)
-                            .isPresent();
+                    assertThat(WageRefusals.findRefusal(payout)).as(key).isPresent();
                 }
             }
             StoredPayout payout = state.getPayout(key);
             if (returnedAmount == WAGE) {
-                assertThat(PayoutOutcomes.findReplacementRefusal(payout))
-                        .as(key)
-                        .isEmpty();
+                assertThat(WageRefusals.findRefusal(payout)).as(key).isEmpty();
                 assertThat(PayoutOutcomes.isOwed(payout)).as(key).isTrue();
             } else {
                 assertThat(payout.getState()).as(key).isEqualTo(PayoutState.PAID);
@@ -114,7 +111,7 @@ class ReturnTransitionsTest {
         assertThat(payout.getState()).isEqualTo(expected);
         assertThat(payout.getConflictOpen()).isEqualTo(expected == PayoutState.PAID);
         assertThat(PayoutOutcomes.isOwed(payout)).isEqualTo(expected == PayoutState.DECLINED);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")).isPresent())
+        assertThat(WageRefusals.findRefusal(state.getPayout("key")).isPresent())
                 .isEqualTo(expected == PayoutState.PAID);
     }
 
@@ -152,8 +149,7 @@ class ReturnTransitionsTest {
         applyConflict(createReceipt("reversed", 250));
         applyEntry(createReturn("reversed", 1));
         loseAndResolve(state, "reversed", PayoutState.CANCELLED);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
-                .isEmpty();
+        assertThat(WageRefusals.findRefusal(state.getPayout("reversed"))).isEmpty();
         List<String> keys = List.of("finding", "replacement", "conflict", "whole", "key");
         assertThat(keys)
                 .map(key -> state.getPayout(key).getState().name())
@@ -165,14 +161,12 @@ class ReturnTransitionsTest {
                 .map(key -> state.getPayout(key).getState().name())
                 .containsExactly("PAID", "CANCELLED", "PAID", "DECLINED", "PAID");
         assertThat(state.getHeader().getConflictCount()).isEqualTo(4);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
-                .isPresent();
+        assertThat(WageRefusals.findRefusal(state.getPayout("reversed"))).isPresent();
 
         applyEntry(createReturn("key", 250));
         applyEntry(createReturn("reversed", 1));
         assertThat(state.getPayout("key").getState()).isEqualTo(PayoutState.DECLINED);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("reversed")))
-                .isPresent();
+        assertThat(WageRefusals.findRefusal(state.getPayout("reversed"))).isPresent();
     }
 
     @Test
@@ -183,17 +177,14 @@ class ReturnTransitionsTest {
         settleConflict(false);
         applyEntry(createReturn("key", 1));
         loseAndResolve(state, "key", PayoutState.CANCELLED);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
-                .isEmpty();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isEmpty();
 
         applyFirstRecordsOfNewRules();
 
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
-                .isPresent();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isPresent();
         assertThat(state.getPayout("key").getConflictOpen()).isTrue();
         settleConflict(true);
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
-                .isEmpty();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isEmpty();
     }
 
     @Test
@@ -273,8 +264,7 @@ class ReturnTransitionsTest {
 
         applyEntry(createReturn("key", 250));
 
-        assertThat(PayoutOutcomes.findReplacementRefusal(state.getPayout("key")))
-                .isEmpty();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isEmpty();
     }
 
     @ParameterizedTest

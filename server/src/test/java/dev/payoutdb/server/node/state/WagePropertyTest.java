@@ -6,6 +6,7 @@ import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
@@ -447,6 +448,10 @@ class WagePropertyTest {
 
         /** A cheque or a corrected run pays the worker if the reply counts the wage as stopped. */
         private void cancelPayRun() {
+            // The primary accepts no replacement behind an unapplied cancellation.
+            if (isReissueInFlight) {
+                return;
+            }
             applyAction(OperatorAction.newBuilder().setCancelPayRunId(payRunId));
             applyRecord(
                     state,
@@ -578,7 +583,8 @@ class WagePropertyTest {
                             .filter(PayoutOutcomes::isOwed)
                             .count());
             if (countOwed() > 0) {
-                coveredCases.add(PayoutOutcomes.isDisputed(last) ? "owed with conflict" : "owed");
+                coveredCases.add(
+                        PayoutOutcomes.getWageStatus(last) == WageStatus.DISPUTED ? "owed with conflict" : "owed");
             } else if (last.getState() == PayoutState.PAID) {
                 coveredCases.add(keys.size() > 1 ? "paid by reissue" : "paid");
             }

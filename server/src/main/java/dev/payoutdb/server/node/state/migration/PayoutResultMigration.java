@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.ChainLink;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LedgerMembership;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -119,7 +120,8 @@ public final class PayoutResultMigration {
     private List<Mutation> indexPayout(StoredPayout stored) {
         List<Mutation> mutations = new ArrayList<>();
         StoredPayout payout = stored;
-        if (PayoutRules.replacesPaidPayout(stored.getEvidence(), key -> findPayout(store, key))) {
+        if (PayoutRules.classifyEarlierPayment(stored.getEvidence(), key -> findPayout(store, key))
+                != ChainLink.EarlierPayment.NONE) {
             payout = stored.toBuilder().setReplacesPaidPayout(true).build();
             mutations.add(createMutation(payout));
         }
@@ -158,7 +160,8 @@ public final class PayoutResultMigration {
         StateLayout.convertRows(store, StateLayout.PAYOUT_PREFIX, row -> {
             StoredPayout payout = Protos.parse(StoredPayout.parser(), row.value());
             return payout.getReplacesPaidPayout()
-                            && PayoutRules.replacesDisputedPayout(payout.getEvidence(), key -> findPayout(store, key))
+                            && PayoutRules.classifyEarlierPayment(payout.getEvidence(), key -> findPayout(store, key))
+                                    == ChainLink.EarlierPayment.DISPUTED
                     ? List.of(createMutation(
                             payout.toBuilder().setReplacesDisputedPayout(true).build()))
                     : List.of();

@@ -1,9 +1,8 @@
 package dev.payoutdb.server.node.state.payout;
 
-import com.google.common.base.Ascii;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.PaymentHash;
-import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.Receipt;
@@ -43,7 +42,7 @@ public final class PayoutReturns {
 
     /** Returns whether {@code receiptId} is the payout's receipt or one of its conflicting receipts. */
     public static boolean hasReceipt(StoredPayoutOrBuilder payout, String receiptId) {
-        return payout.getReceiptId().equals(receiptId) || PayoutRules.findConflictIndex(payout, receiptId) >= 0;
+        return PayoutLifecycle.from(payout).hasReceipt(receiptId);
     }
 
     /** Returns whether {@code entry} is a return that only the ID of its receipt connects with a payout. */
@@ -62,12 +61,5 @@ public final class PayoutReturns {
                                 .setRequestHash(returned.getPayment().getRequestHash())
                                 .setPaymentHash(returned.getPayment().getPaymentHash())
                                 .build());
-    }
-
-    /** Returns whether {@code returned} has the amount of {@code conflict}, which is known. */
-    public static boolean matchesConflict(PayoutReturn returned, ConflictingReceipt conflict) {
-        return !returned.hasPayment()
-                || (returned.getPayment().getAmountMinor() == conflict.getAmountMinor()
-                        && Ascii.equalsIgnoreCase(returned.getPayment().getCurrency(), conflict.getCurrency()));
     }
 }

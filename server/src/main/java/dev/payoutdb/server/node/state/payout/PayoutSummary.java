@@ -1,11 +1,11 @@
 package dev.payoutdb.server.node.state.payout;
 
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
-import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.store.TotalSet;
 import java.util.function.Predicate;
@@ -25,9 +25,24 @@ public record PayoutSummary(
         boolean isReplaced,
         boolean isWithdrawn,
         CancellationGroup cancellationGroup) {
-    public static final PayoutSummary ABSENT = create(StoredPayout.getDefaultInstance());
+    public static final PayoutSummary ABSENT = new PayoutSummary(
+            PayoutState.PAYOUT_STATE_UNSPECIFIED,
+            GapStatus.GAP_STATUS_UNSPECIFIED,
+            0,
+            0,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            CancellationGroup.SUPERSEDED);
 
     public static PayoutSummary create(StoredPayoutOrBuilder payout) {
+        PayoutLifecycle lifecycle = PayoutLifecycle.from(payout);
+        WageStatus wage = lifecycle.getWageStatus();
         return new PayoutSummary(
                 payout.getState(),
                 payout.getGapStatus(),
@@ -37,11 +52,11 @@ public record PayoutSummary(
                 payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy() && !payout.hasCancelledBy(),
                 payout.getLateReceipt(),
                 payout.getConflictOpen(),
-                PayoutOutcomes.isOwed(payout),
-                PayoutOutcomes.needsReplacement(payout),
+                wage.isOwed(),
+                wage.needsReplacement(),
                 !payout.getReplacedBy().isEmpty(),
-                PayoutOutcomes.isWithdrawn(payout),
-                CancellationGroup.classify(payout));
+                wage.isWithdrawn(),
+                CancellationGroup.classify(lifecycle));
     }
 
     public boolean isStopped() {

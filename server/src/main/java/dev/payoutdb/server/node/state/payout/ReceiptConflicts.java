@@ -1,7 +1,8 @@
 package dev.payoutdb.server.node.state.payout;
 
-import com.google.common.collect.Iterables;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.Conflicts;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
@@ -10,53 +11,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the log's record of a receipt that its payout cannot explain. */
 public final class ReceiptConflicts {
-    /** The {@code invalid_result} of an invalid entry that says paid or declined. */
-    private static final String ARRIVAL_RESULT = "arrival";
-
     private ReceiptConflicts() {}
 
     private static String getInvalidResult(Receipt receipt) {
         if (receipt.getInvalidReason().isEmpty()) {
             return "";
         }
-        return receipt.getMayBeReturn() ? "result=" + receipt.getUnknownResult() : ARRIVAL_RESULT;
-    }
-
-    /** Returns the index of the entry of {@code conflict} among the payout's conflicts, or -1. A bank may reuse an ID for a later result. */
-    public static int findEntryIndex(StoredPayoutOrBuilder payout, ConflictingReceipt conflict) {
-        return Iterables.indexOf(payout.getConflictingReceiptsList(), stored -> isSameEntry(stored, conflict));
-    }
-
-    private static boolean isSameEntry(ConflictingReceipt stored, ConflictingReceipt conflict) {
-        if (!stored.getReceiptId().equals(conflict.getReceiptId())) {
-            return false;
-        }
-        if (!conflict.getInvalidResult().isEmpty()) {
-            // Earlier releases stored no result.
-            return conflict.getInvalidResult().equals(ARRIVAL_RESULT)
-                    || conflict.getInvalidResult().equals(stored.getInvalidResult())
-                    || (stored.getInvalidResult().isEmpty()
-                            && stored.getExplanation().contains(" is invalid: "));
-        }
-        return stored.getDeclined() == conflict.getDeclined()
-                && (stored.getInvalidResult().isEmpty()
-                        || stored.getInvalidResult().equals(ARRIVAL_RESULT))
-                && (stored.getCurrency().isEmpty()
-                        || conflict.getCurrency().isEmpty()
-                        || stored.getAmountMinor() == conflict.getAmountMinor());
+        return receipt.getMayBeReturn() ? "result=" + receipt.getUnknownResult() : Conflicts.ARRIVAL_RESULT;
     }
 
     /** Returns whether {@code conflict} would add nothing to the payout's row. */
     public static boolean isRecorded(StoredPayoutOrBuilder payout, ConflictingReceipt conflict) {
-        boolean isArrival = conflict.getInvalidResult().isEmpty()
-                || conflict.getInvalidResult().equals(ARRIVAL_RESULT);
-        return findEntryIndex(payout, conflict) >= 0
-                || (isArrival && payout.hasBankReturn() && payout.getReceiptId().equals(conflict.getReceiptId()));
+        return PayoutLifecycle.from(payout).isRecorded(conflict);
     }
 
     /** Returns whether an operator has reviewed the conflict of {@code receipt}, and no other has appeared since. */
     public static boolean isReviewed(StoredPayoutOrBuilder payout, Receipt receipt) {
-        return !payout.getConflictOpen() && findEntryIndex(payout, create(receipt, "")) >= 0;
+        return !payout.getConflictOpen()
+                && PayoutLifecycle.from(payout).conflicts().findEntryIndex(create(receipt, "")) >= 0;
     }
 
     public static ConflictingReceipt create(Receipt receipt, String explanation) {

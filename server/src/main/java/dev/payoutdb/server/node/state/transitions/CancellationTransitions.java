@@ -1,188 +1,73 @@
 package dev.payoutdb.server.node.state.transitions;
 
+import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.StoredBatch;
-import dev.payoutdb.core.proto.StoredOperatorAction;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ReplacementRules;
+import dev.payoutdb.server.node.state.RequestRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
-import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
 
 /**
  * Applies the records that withdraw payouts. Whether a payout is still unsent is decided here, in log order, so either
  * its cancellation or its batch takes effect.
  */
 final class CancellationTransitions {
-    private static final int SCAN_LIMIT = 1_000;
-
     private final ShardState state;
+    private final ShardRows rows;
     private final PayoutUpdater updater;
 
     CancellationTransitions(ShardState state, PayoutUpdater updater) {
         this.state = state;
+        rows = updater.getRows();
         this.updater = updater;
     }
 
     void cancelPayRun(String payRunId, Attribution requester, RecordStamp stamp) {
-        state.tables.payRuns.cancelPayRun(payRunId, requester);
-        if (state.usesRulesOfVersion5()) {
-            state.tables.payRuns.recordCancellationPosition(payRunId, stamp.position());
-        }
-    }
-
-    /** Derives {@code cancellation_position}, which the rules before version 5 lack. */
-    void deriveCancellationPositions() {
-        readCancellationPositions().forEach(state.tables.payRuns::recordCancellationPosition);
+        state.getPayRuns().cancelPayRun(payRunId, requester);
+        state.getPayRuns().recordCancellationPosition(payRunId, stamp.position());
     }
 
     void cancelPayout(String idempotencyKey, Attribution requester, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
-        if (state.isCancellable(payout) && state.defersCancellations()) {
-            updater.update(payout, stamp, row -> row.setDeferredCancellation(requester));
-        } else if (state.isCancellable(payout)) {
-            updater.update(
-                    payout,
-                    stamp,
-                    row -> markCancelled(
-                            row.setCancelledByKey(state.usesRulesOfVersion4()).clearCancellationSuperseded(),
-                            requester));
-        } else if ((state.usesRulesOfVersion4() && PayoutRules.isCancelledUnsent(payout) && !payout.hasCancelledBy())
-                || (state.usesRulesOfVersion5() && PayoutRules.isCancelledOnlyByPayRun(payout))) {
-            // A replacement that was stopped automatically would be owed again after a return of its original,
-            // and a corrected file would pay a payout that only its pay run has cancelled.
-            updater.update(
-                    payout,
-                    stamp,
-                    row -> row.setCancelledBy(requester).setCancelledByKey(true).clearCancellationSuperseded());
-        }
-    }
-
-    /**
-     * Derives the flags that the rules before version 4 lack. Their sweeps copied the pay run's attribution, and their
-     * cancellations reported uncertain payouts as too late.
-     */
-    void markEarlierCancellations(RecordStamp stamp) {
-        Map<String, Long> positionsByRunId = readCancellationPositions();
-        Consumer<StoredPayoutOrBuilder> marker = payout -> markEarlierCancellation(payout, positionsByRunId, stamp);
-        visitPayouts(after -> state.tables.historyIndexes.scanState(PayoutState.CANCELLED, after, SCAN_LIMIT), marker);
-        visitPayouts(after -> state.scanAwaitingReceipt(after, SCAN_LIMIT), marker);
-    }
-
-    /** The cancellations before version 4 reported the members of open batches as too late, so these stay owed if they are unsent. */
-    void markEarlierBatchMembers(RecordStamp stamp) {
-        for (StoredBatch batch : state.openBatches.values()) {
-            for (String key : batch.getBatch().getIdempotencyKeysList()) {
-                StoredPayoutOrBuilder payout = state.getPayoutView(key);
-                if ((payout.getState() == PayoutState.PENDING || payout.getState() == PayoutState.UNCERTAIN)
-                        && state.tables.payRuns.findCancellation(payout.getEvidence()) != null) {
-                    updater.updateWithoutVersion(payout, stamp, row -> row.setCancellationSuperseded(true));
-                }
-            }
-        }
-    }
-
-    /** Returns the position of each cancelled pay run's first cancellation. */
-    private Map<String, Long> readCancellationPositions() {
-        Map<String, Long> positionsByRunId = new HashMap<>();
-        long afterPosition = 0;
-        Collection<StoredOperatorAction> page;
-        do {
-            page = state.tables.actions.scan(afterPosition, SCAN_LIMIT).values();
-            for (StoredOperatorAction stored : page) {
-                afterPosition = stored.getPosition();
-                if (stored.getAction().hasCancelPayRunId()) {
-                    positionsByRunId.putIfAbsent(stored.getAction().getCancelPayRunId(), afterPosition);
-                }
-            }
-        } while (!page.isEmpty());
-        return positionsByRunId;
-    }
-
-    private void visitPayouts(LongFunction<List<IndexEntry>> scanAfter, Consumer<StoredPayoutOrBuilder> visitor) {
-        for (List<IndexEntry> entries = scanAfter.apply(0);
-                !entries.isEmpty();
-                entries = scanAfter.apply(entries.getLast().position())) {
-            entries.forEach(entry -> visitor.accept(state.getPayoutView(entry.idempotencyKey())));
-        }
-    }
-
-    private void markEarlierCancellation(
-            StoredPayoutOrBuilder payout, Map<String, Long> positionsByRunId, RecordStamp stamp) {
-        Attribution runCancellation = state.tables.payRuns.findCancellation(payout.getEvidence());
-        long cancellationPosition =
-                positionsByRunId.getOrDefault(payout.getEvidence().getPayRunId(), 0L);
-        if (payout.hasCancelledBy() && !payout.getCancelledBy().equals(runCancellation)) {
-            updater.updateWithoutVersion(payout, stamp, row -> row.setCancelledByKey(true));
-        } else if (runCancellation != null && wasReportedAsTooLate(payout, cancellationPosition)) {
-            updater.updateWithoutVersion(payout, stamp, row -> row.setCancellationSuperseded(true));
-        }
-    }
-
-    /** The rules before version 4 also accepted, and stopped, a later replacement of a declined or returned payout. */
-    private boolean wasReportedAsTooLate(StoredPayoutOrBuilder payout, long cancellationPosition) {
-        if (!payout.hasCancelledBy()) {
-            return payout.getState() != PayoutState.CANCELLED || payout.getVersion() >= cancellationPosition;
-        }
-        StoredPayoutOrBuilder member = payout;
-        while (member != null && member.getCommitPosition() > cancellationPosition && member.hasCancelledBy()) {
-            member = state.findReplacedPayout(member.getEvidence());
-        }
-        return member != null && member.getState() == PayoutState.DECLINED && !member.hasWrittenOffBy();
+        RequestRules.createCancellation(state, payout, requester)
+                .ifPresent(event -> updater.applyEvent(payout, event, stamp));
     }
 
     void applySweep(PayRunSweep sweep, RecordStamp stamp) {
         for (String key : sweep.getIdempotencyKeysList()) {
-            Attribution requester = state.tables.payRuns.findCancellation(
-                    state.getPayoutView(key).getEvidence());
+            Attribution requester =
+                    state.getPayRuns().findCancellation(state.getPayoutView(key).getEvidence());
             if (requester != null) {
                 stopWithPayRun(state.getPayoutView(key), requester, stamp);
             }
         }
-        sweep.getIndexedKeysList().forEach(key -> updater.addCancelledRunKey(state.getPayoutView(key), stamp));
+        sweep.getIndexedKeysList().forEach(key -> rows.addCancelledRunKey(state.getPayoutView(key), stamp));
         if (!sweep.getIndexedPayRunId().isEmpty()) {
-            state.tables.payRuns.markAccountsIndexed(sweep.getIndexedPayRunId());
+            state.getPayRuns().markAccountsIndexed(sweep.getIndexedPayRunId());
         }
     }
 
     private void stopWithPayRun(StoredPayoutOrBuilder payout, Attribution requester, RecordStamp stamp) {
-        // Release 0.4.0 accepted replacements of written-off payouts. Their wages are paid, and must not count as
-        // stopped.
-        boolean followsWriteOff = state.usesRulesOfVersion4()
-                && PayoutRules.hasPredecessor(
-                        payout.getEvidence(), state::findPayoutView, StoredPayoutOrBuilder::hasWrittenOffBy);
-        if (state.defersCancellations() && !followsWriteOff) {
-            return;
-        }
-        if (state.isCancellable(payout)) {
-            updater.update(
-                    payout,
-                    stamp,
-                    row -> markCancelled(followsWriteOff ? row.setWrittenOffBy(requester) : row, requester));
-        } else if (state.usesRulesOfVersion4() && PayoutRules.isWrittenOffBySweep(payout)) {
-            updater.update(
-                    payout, stamp, row -> row.setWrittenOffBy(requester).setWrittenOffWithPayRun(!followsWriteOff));
+        boolean followsWriteOff = PayoutRules.hasPredecessor(
+                payout.getEvidence(), state::findPayoutView, PayoutOutcomes::isWrittenOffByOperator);
+        if ((followsWriteOff || !state.defersCancellations())
+                && (!PayoutRules.isProvenUnsent(payout) || state.isCancellable(payout))) {
+            updater.applyEvent(payout, new PayoutEvent.PayRunCancelled(requester, followsWriteOff), stamp);
         }
     }
 
     /** Puts payouts into their pay run, whose cancellation then covers and counts them. */
     void applyAdoption(PayRunAdoption adoption, RecordStamp stamp) {
-        adoption.getResubmittedKeysList().forEach(key -> updater.markResubmitted(state.getPayoutView(key)));
-        PayRunTable payRuns = state.tables.payRuns;
+        adoption.getResubmittedKeysList().forEach(key -> rows.markResubmitted(state.getPayoutView(key)));
+        PayRunTable payRuns = state.getPayRuns();
         for (String key : adoption.getIdempotencyKeysList()) {
             if (!state.isPayRunUnknown(state.getPayoutView(key))) {
                 continue;
@@ -193,11 +78,10 @@ final class CancellationTransitions {
                     row -> row.setEvidence(row.getEvidence().toBuilder().setPayRunId(adoption.getPayRunId())));
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
             PayoutEvidence evidence = payout.getEvidence();
-            payRuns.adoptPayout(payout);
-            PayRunRows.linkPayout(state, payout, true);
+            rows.addToPayRun(payout);
             Attribution requester = payRuns.findCancellation(evidence);
-            if (requester != null && state.usesRulesOfVersion4()) {
-                updater.addCancelledRunKey(payout, stamp);
+            if (requester != null) {
+                rows.addCancelledRunKey(payout, stamp);
             }
             if (requester != null && PayoutRules.isProvenUnsent(payout)) {
                 stopWithPayRun(payout, requester, stamp);
@@ -205,32 +89,13 @@ final class CancellationTransitions {
         }
     }
 
+    /** A write-off concerns the wage, so it also closes the last payout of the chain. */
     void writeOffPayout(String idempotencyKey, Attribution operator, RecordStamp stamp) {
-        StoredPayoutOrBuilder payout = state.getPayoutView(idempotencyKey);
-        if (state.usesRulesOfVersion4()
-                ? ReplacementRules.permitsWriteOff(state, payout)
-                : PayoutOutcomes.needsReplacement(payout) && !PayoutOutcomes.isDisputed(payout)) {
-            updater.update(payout, stamp, row -> markWrittenOff(row, operator));
-            StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, state.getPayoutView(idempotencyKey));
-            if (last.getState() == PayoutState.PENDING) {
-                updater.update(last, stamp, row -> markCancelled(markWrittenOff(row, operator), operator));
-            } else if (!PayoutOutcomes.isWrittenOffByOperator(last)) {
-                updater.update(last, stamp, row -> markWrittenOff(row, operator));
-            }
-        }
-    }
-
-    private static StoredPayout.Builder markWrittenOff(StoredPayout.Builder row, Attribution operator) {
-        return row.setWrittenOffBy(operator).clearWrittenOffWithPayRun();
-    }
-
-    static void markCancelled(StoredPayout.Builder row, Attribution requester) {
-        row.setState(PayoutState.CANCELLED).setCancelledBy(requester).setBatchPosition(0);
-        if (row.hasDeferredCancellation()) {
-            row.setCancelledBy(row.getDeferredCancellation())
-                    .setCancelledByKey(true)
-                    .clearCancellationSuperseded()
-                    .clearDeferredCancellation();
+        if (ReplacementRules.permitsWriteOff(state, state.getPayoutView(idempotencyKey))) {
+            PayoutEvent writeOff = new PayoutEvent.WrittenOff(operator);
+            updater.applyEvent(state.getPayoutView(idempotencyKey), writeOff, stamp);
+            updater.applyEvent(
+                    ReplacementRules.getLastOfChain(state, state.getPayoutView(idempotencyKey)), writeOff, stamp);
         }
     }
 }

@@ -16,11 +16,10 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.ledger.LedgerRanges;
-import dev.payoutdb.server.node.state.ledger.RecentTotals;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
+import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import dev.payoutdb.server.node.state.store.TotalSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,26 +31,28 @@ final class LedgerTransitions {
     private static final int MAX_LISTED_CONTRADICTIONS = 100;
 
     private final ShardState state;
+    private final ShardRows rows;
     private final PayoutUpdater updater;
     private final OutboxTransitions outbox;
 
     LedgerTransitions(ShardState state, PayoutUpdater updater, OutboxTransitions outbox) {
         this.state = state;
+        rows = updater.getRows();
         this.updater = updater;
         this.outbox = outbox;
     }
 
     /** Applies one slice of an epoch start, and returns whether it is complete. A recent, whole gap takes one slice. */
     boolean applyEpochStart(EpochStart start, int epochId, RecordStamp stamp) {
-        StateHeader.Builder header = state.tables.header;
+        StateHeader.Builder header = rows.getHeader();
         if (!header.hasLedgerOpeningPosition()) {
             addLedger(start, epochId, stamp);
             header.setLedgerOpeningPosition(start.getReplayPosition());
         }
-        Ledger ledger = state.ledgers.getForUpdate(stamp.epoch());
+        Ledger ledger = state.getLedgers().getForUpdate(stamp.epoch());
         long position = header.getLedgerOpeningPosition();
         position = position < ledger.getWholeThroughPosition()
-                ? sumWholeRange(ledger, position)
+                ? rows.sumWholeRange(ledger, position, OPENING_SLICE_ENTRIES)
                 : openUnresolvedEntries(ledger, position, stamp);
         if (position < ledger.getEndPosition()) {
             header.setLedgerOpeningPosition(position);
@@ -66,60 +67,19 @@ final class LedgerTransitions {
 
     private void addLedger(EpochStart start, int epochId, RecordStamp stamp) {
         long endPosition = stamp.position() - 1;
-        state.ledgers.add(StoredLedger.newBuilder()
-                .setNewEpoch(stamp.epoch())
-                .setEpochId(epochId)
-                .setOldEpoch(state.getApplied().getEpoch())
-                .setStart(start)
-                .setEndPosition(endPosition)
-                .setBodySearchPosition(start.getReplayPosition())
-                .setLastBodyPosition(endPosition)
-                .build());
+        state.getLedgers()
+                .add(StoredLedger.newBuilder()
+                        .setNewEpoch(stamp.epoch())
+                        .setEpochId(epochId)
+                        .setOldEpoch(state.getApplied().getEpoch())
+                        .setStart(start)
+                        .setEndPosition(endPosition)
+                        .setBodySearchPosition(start.getReplayPosition())
+                        .setLastBodyPosition(endPosition)
+                        .build());
         if (EpochStarts.hasUnknownRange(start)) {
-            state.ledgers.supersedeAssumptions(stamp.epoch());
+            state.getLedgers().supersedeAssumptions(stamp.epoch());
         }
-    }
-
-    /**
-     * Adds the next payouts of the whole range to the totals, and returns the position reached. It reads rows only where
-     * {@link RecentTotals} has no bucket that fits: at the ends of the range, and before this node's start.
-     */
-    private long sumWholeRange(Ledger ledger, long afterPosition) {
-        long endPosition = ledger.getWholeThroughPosition();
-        long position = afterPosition;
-        int rowCount = 0;
-        while (position < endPosition && rowCount < OPENING_SLICE_ENTRIES) {
-            long bucketEnd = Math.min(RecentTotals.getBucketEnd(position + 1), ledger.getEndPosition());
-            TotalSet bucket = state.ledgers.recentTotals.findTotals(position + 1);
-            if (bucket != null && position == RecentTotals.getBucketEnd(position) && bucketEnd <= endPosition) {
-                ledger.totals.addAll(bucket);
-            } else {
-                rowCount += sumRows(ledger, position, Math.min(bucketEnd, endPosition));
-            }
-            position = Math.min(bucketEnd, endPosition);
-        }
-        return position;
-    }
-
-    /** Adds the payouts of {@code (afterPosition, endPosition]} to the totals, and returns the number of rows read. */
-    private int sumRows(Ledger ledger, long afterPosition, long endPosition) {
-        int rowCount = 0;
-        List<IndexEntry> entries = state.scanPositions(afterPosition, endPosition, RecentTotals.BUCKET_POSITIONS);
-        while (!entries.isEmpty()) {
-            for (IndexEntry entry : entries) {
-                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
-                if (payout.getCommitPosition() == entry.position()) {
-                    ledger.totals.add(
-                            payout.getEvidence(),
-                            payout.getState(),
-                            LedgerRanges.getEntryStatus(payout.getGapStatus()),
-                            1);
-                }
-            }
-            rowCount += entries.size();
-            entries = state.scanPositions(entries.getLast().position(), endPosition, RecentTotals.BUCKET_POSITIONS);
-        }
-        return rowCount;
     }
 
     /** Opens the next entries whose bodies the new primary lacks, and returns the position reached. */
@@ -134,7 +94,7 @@ final class LedgerTransitions {
         StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
         // The payout's own record may lie in the whole range, and its recovered body after it.
         boolean isListed = PayoutRules.getEntryPosition(payout, ledger.getEpoch()) != 0
-                || state.ledgers.ranges.findLedgers(payout).contains(ledger);
+                || state.getLedgers().ranges.findLedgers(payout).contains(ledger);
         if (isListed && payout.getGapStatus() == GapStatus.UNRESOLVED) {
             return;
         }
@@ -156,7 +116,7 @@ final class LedgerTransitions {
         payout.setGapStatus(GapStatus.RECONSTRUCTED)
                 .setGapSource("provider")
                 .addLedgers(LedgerRanges.createMembership(ledgerEpoch, stamp.position()));
-        state.ledgers.getForUpdate(ledgerEpoch).row.setLastBodyPosition(stamp.position());
+        state.getLedgers().getForUpdate(ledgerEpoch).row.setLastBodyPosition(stamp.position());
     }
 
     /** Restores a body. If {@code body} is empty, this record is in a later gap, whose epoch start reopens the entry. */
@@ -171,12 +131,12 @@ final class LedgerTransitions {
                 row.setBody(body).clearWithheldBody();
             }
         });
-        state.tables.positions.append(stamp.position(), payout.getEvidence().getIdempotencyKey());
-        for (Ledger ledger : state.ledgers.ranges.findLedgers(payout)) {
-            state.ledgers.getForUpdate(ledger.getEpoch()).row.setLastBodyPosition(stamp.position());
+        rows.addPosition(stamp.position(), payout.getEvidence().getIdempotencyKey());
+        for (Ledger ledger : state.getLedgers().ranges.findLedgers(payout)) {
+            state.getLedgers().getForUpdate(ledger.getEpoch()).row.setLastBodyPosition(stamp.position());
         }
         for (int index = 0; index < payout.getLedgersCount(); index++) {
-            state.ledgers
+            state.getLedgers()
                     .getForUpdate(payout.getLedgers(index).getLedgerEpoch())
                     .row
                     .setLastBodyPosition(stamp.position());
@@ -184,7 +144,7 @@ final class LedgerTransitions {
     }
 
     void applyUpdate(LedgerUpdate update, RecordStamp stamp) {
-        Ledger ledger = state.ledgers.getForUpdate(update.getLedgerEpoch());
+        Ledger ledger = state.getLedgers().getForUpdate(update.getLedgerEpoch());
         switch (update.getUpdateCase()) {
             case STEP -> applyStep(ledger, update, stamp);
             case CONTRADICTION -> applyContradiction(ledger, update.getContradiction(), stamp);
@@ -202,7 +162,7 @@ final class LedgerTransitions {
                         .setReconciledAtMs(stamp.timestampMs())
                         .addAllCheckedSources(update.getCheckedSourcesList())
                         .addAllUnreachableSources(update.getUnreachableSourcesList());
-            case SIGNED_OFF -> state.ledgers.signOff(ledger, stamp.timestampMs(), null);
+            case SIGNED_OFF -> state.getLedgers().signOff(ledger, stamp.timestampMs(), null);
             case RECEIPTS_READ -> ledger.row.setReceiptsRead(!ledger.isAssumptionDisproved());
             case CLAIMS_REBUILT -> ledger.row.setClaimsRebuilt(true);
             case RESTORE_DETECTED ->
@@ -224,37 +184,36 @@ final class LedgerTransitions {
             ledger.row.setNeedsKeys(true).setHasUnidentifiedReceipt(!Ledger.isOfEarlierRules(ledger));
         }
         if (!contradiction.getWithheldAccountId().isEmpty()) {
-            state.ledgers.withholdAccount(ledger, contradiction.getWithheldAccountId());
+            state.getLedgers().withholdAccount(ledger, contradiction.getWithheldAccountId());
             withholdUnsentPayouts(contradiction.getWithheldAccountId(), stamp);
         }
-        withholdKey(state.ledgers.findOpenForced(), contradiction.getIdempotencyKey(), stamp);
+        withholdKey(state.getLedgers().findOpenForced(), contradiction.getIdempotencyKey(), stamp);
     }
 
     /** Stops the payout of {@code idempotencyKey}. If there is none, {@code forced} keeps the key for a later one. */
     private void withholdKey(Optional<Ledger> forced, String idempotencyKey, RecordStamp stamp) {
         outbox.withholdContradicted(idempotencyKey, stamp);
         if (state.findPayoutView(idempotencyKey) == null) {
-            forced.ifPresent(ledger -> state.ledgers.withholdKey(ledger, idempotencyKey));
+            forced.ifPresent(ledger -> state.getLedgers().withholdKey(ledger, idempotencyKey));
         }
     }
 
     /** The primary appends a pause just before the sign-off of a forced ledger. */
     void applySignOff(OperatorAction action, RecordStamp stamp) {
-        Ledger ledger = state.ledgers.getForUpdate(action.getSignOffLedgerEpoch());
+        Ledger ledger = state.getLedgers().getForUpdate(action.getSignOffLedgerEpoch());
         boolean wasOpen = !ledger.isSignedOff();
-        state.ledgers.signOff(ledger, stamp.timestampMs(), action.getAttribution());
+        state.getLedgers().signOff(ledger, stamp.timestampMs(), action.getAttribution());
         if (wasOpen
                 && ledger.isSignedOff()
                 && ledger.mayHaveLostOrders()
-                && state.tables.header.getOutboxPaused()
-                && state.usesRulesOfVersion4()) {
+                && rows.getHeader().getOutboxPaused()) {
             ledger.row.setAwaitsResume(true);
         }
     }
 
     /** Makes the unsent payouts of a withheld account uncertain. During a pause, no batch does that. */
     private void withholdUnsentPayouts(String accountId, RecordStamp stamp) {
-        if (!state.usesRulesOfVersion4() || !state.ledgers.isAccountWithheld(accountId)) {
+        if (!state.getLedgers().isAccountWithheld(accountId)) {
             return;
         }
         StoredAccount account = state.findAccount(accountId);
@@ -272,7 +231,8 @@ final class LedgerTransitions {
     /** The keys of a settlement are only those of lost chains if it releases accounts, and no invalid receipt awaits its keys. */
     private void recordUnidentifiedReceiptKeys(Ledger ledger, OperatorAction settlement) {
         if (!Ledger.isOfEarlierRules(ledger)
-                && (settlement.getReleaseAccountIdsCount() == 0 || state.ledgers.needsKeys())) {
+                && (settlement.getReleaseAccountIdsCount() == 0
+                        || state.getLedgers().needsKeys())) {
             Set<String> keys = new LinkedHashSet<>(ledger.row.getUnidentifiedReceiptKeysList());
             keys.addAll(settlement.getWithholdKeys().getIdempotencyKeysList());
             ledger.row.clearUnidentifiedReceiptKeys().addAllUnidentifiedReceiptKeys(keys);
@@ -280,7 +240,7 @@ final class LedgerTransitions {
     }
 
     void applySettlement(OperatorAction action, RecordStamp stamp) {
-        Ledger ledger = state.ledgers.getForUpdate(action.getSettleContradictionsLedgerEpoch());
+        Ledger ledger = state.getLedgers().getForUpdate(action.getSettleContradictionsLedgerEpoch());
         StoredLedger.Builder row = ledger.row;
         row.setSettledContradictionCount(Math.clamp(
                 action.getReviewedContradictionCount(),
@@ -293,7 +253,7 @@ final class LedgerTransitions {
             row.setNeedsKeys(row.getNeedsKeys() && !action.hasWithholdKeys());
             // A batch may have returned a payout since, and an earlier release left such payouts pending.
             action.getReleaseAccountIdsList().forEach(accountId -> withholdUnsentPayouts(accountId, stamp));
-            state.ledgers.releaseAccounts(ledger, action.getReleaseAccountIdsList());
+            state.getLedgers().releaseAccounts(ledger, action.getReleaseAccountIdsList());
         }
     }
 }

@@ -1,17 +1,21 @@
 package dev.payoutdb.server.node.state.transitions;
 
-import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.lifecycle.ChainLink;
+import dev.payoutdb.core.lifecycle.Conflicts;
+import dev.payoutdb.core.lifecycle.Decisions;
+import dev.payoutdb.core.lifecycle.PayoutEvent;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Keeps each replacement in step with the payouts that it replaces. */
 final class ReplacementTransitions {
@@ -23,99 +27,78 @@ final class ReplacementTransitions {
         this.updater = updater;
     }
 
-    /** Links the new {@code payout} to the one that it replaces. It is stopped if a record has overtaken the primary's check. */
-    void linkToOriginal(StoredPayout.Builder payout, RecordStamp stamp) {
-        PayoutEvidence evidence = payout.getEvidence();
+    /** Links the new payout of {@code evidence} to the one that it replaces, and returns its first state. */
+    PayoutLifecycle linkNewPayout(PayoutEvidence evidence, RecordStamp stamp) {
+        String key = evidence.getIdempotencyKey();
+        LedgerBook ledgers = state.getLedgers();
+        boolean isKeyWithheld = ledgers.isWithheld(key);
+        boolean isAccountWithheld = ledgers.isAccountWithheld(evidence.getAccountId());
+        // The receipt of a rebuilt payout follows in the next record. Until then it must not look unsent.
+        boolean mayBeSent = isKeyWithheld || evidence.getForcedLedgerEpoch() != 0;
         StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
-        if (original == null) {
-            return;
+        if (original == null && !mayBeSent && !isAccountWithheld) {
+            return PayoutLifecycle.QUEUED;
         }
-        updater.update(original, stamp, row -> row.setReplacedBy(evidence.getIdempotencyKey()));
-        if (state.replacesPaidPayout(evidence)) {
-            // A withheld key is not proven unsent, so an operator resolves it.
-            boolean isWithheld = state.usesRulesOfVersion4() && state.ledgers.isWithheld(evidence.getIdempotencyKey());
-            payout.setState(isWithheld ? PayoutState.UNCERTAIN : PayoutState.CANCELLED)
-                    .setReplacesPaidPayout(true)
-                    .setReplacesDisputedPayout(PayoutRules.replacesDisputedPayout(evidence, state::findPayoutView));
+        Decisions inherited = Decisions.NONE;
+        if (original != null) {
+            boolean mayRepeatLostRequest = ledgers.mayRepeatLostOrders()
+                    && evidence.getPayRunId().equals(original.getEvidence().getPayRunId());
+            inherited = updater.applyEvent(original, new PayoutEvent.Replaced(key), stamp)
+                    .after()
+                    .decisions()
+                    .selectInherited(mayRepeatLostRequest);
         }
-        if (original.getCancellationSuperseded()
-                && state.ledgers.mayRepeatLostOrders()
-                && evidence.getPayRunId().equals(original.getEvidence().getPayRunId())) {
-            // This may repeat a replacement for which the lost cancellation of its pay run was too late.
-            payout.setCancellationSuperseded(true);
-        }
-        if (state.usesRulesOfVersion4() && original.hasWrittenOffBy()) {
-            payout.setWrittenOffBy(original.getWrittenOffBy())
-                    .setWrittenOffWithPayRun(original.getWrittenOffWithPayRun());
-            if (payout.getState() == PayoutState.PENDING) {
-                payout.setState(PayoutState.CANCELLED);
-            }
-        }
+        ChainLink chain = new ChainLink(
+                isKeyWithheld
+                        ? DetachedReplacements.findReplacementKey(state, evidence)
+                                .orElse("")
+                        : "",
+                PayoutRules.classifyEarlierPayment(evidence, state::findPayoutView));
+        return PayoutLifecycle.create(
+                mayBeSent || (isAccountWithheld && chain.earlierPayment() == ChainLink.EarlierPayment.NONE),
+                chain,
+                inherited);
     }
 
-    /** Follows a change of the result of {@code payout}, and stops its unsent replacement if it may now be paid. */
-    void updateSuccessors(StoredPayoutOrBuilder payout, RecordStamp stamp) {
-        String key = payout.getReplacedBy();
+    /** Tells each payout from {@code replacementKey} on whether an earlier one may be paid, which stops it if it is unsent. */
+    void updateSuccessors(String replacementKey, RecordStamp stamp) {
+        String key = replacementKey;
         while (!key.isEmpty()) {
             StoredPayoutOrBuilder replacement = state.getPayoutView(key);
-            boolean replacesPaid = state.replacesPaidPayout(replacement.getEvidence());
-            boolean replacesDisputed =
-                    PayoutRules.replacesDisputedPayout(replacement.getEvidence(), state::findPayoutView);
-            Consumer<StoredPayout.Builder> change =
-                    row -> row.setReplacesPaidPayout(replacesPaid).setReplacesDisputedPayout(replacesDisputed);
-            boolean isPaidChanged = replacesPaid != replacement.getReplacesPaidPayout();
-            if (replacesPaid && PayoutRules.isProvenUnsent(replacement)) {
-                updater.update(replacement, stamp, change.andThen(row -> row.setState(PayoutState.CANCELLED)));
-            } else if (isPaidChanged || replacesDisputed != replacement.getReplacesDisputedPayout()) {
-                if (state.usesRulesOfVersion4() || (isPaidChanged && !state.ledgers.isOfFormatVersion1(replacement))) {
-                    updater.update(replacement, stamp, change);
-                } else {
-                    updater.updateWithoutVersion(replacement, stamp, change);
-                }
-            }
-            key = replacement.getReplacedBy();
+            PayoutEvent event = new PayoutEvent.EarlierPaymentChanged(
+                    PayoutRules.classifyEarlierPayment(replacement.getEvidence(), state::findPayoutView));
+            key = updater.applyEvent(replacement, event, stamp).after().chain().replacedBy();
         }
     }
 
     /**
-     * Opens a conflict if the chain of {@code changed} may have two payments. The oldest other payout with a payment gets it, and a
+     * Opens a conflict if the chain of {@code changedKey} may have two payments. The oldest other payout with a payment gets it, and a
      * new version even if its conflict is open, so that a settlement cannot rely on a review from before this change.
      */
-    void openConflictIfPaidTwice(StoredPayoutOrBuilder changed, RecordStamp stamp) {
-        if (!state.usesRulesOfVersion5()) {
-            return;
-        }
-        List<StoredPayoutOrBuilder> paidMembers = listPaidMembers(listChain(changed));
+    void openConflictIfPaidTwice(String changedKey, RecordStamp stamp) {
+        List<StoredPayoutOrBuilder> paidMembers = listPaidMembers(listChain(changedKey));
         if (paidMembers.size() > 1) {
-            int index = paidMembers.getFirst().getCommitPosition() == changed.getCommitPosition() ? 1 : 0;
-            updater.update(paidMembers.get(index), stamp, row -> {
-                if (!row.getConflictOpen()) {
-                    row.setConflictOpen(true).setConflictOnlyFromChain(true);
-                }
-            });
-        }
-    }
-
-    /** Closes the conflicts that only {@link #openConflictIfPaidTwice} has opened, if at most one payment is left. */
-    void closeConflictsUnlessPaidTwice(StoredPayoutOrBuilder changed, RecordStamp stamp) {
-        List<StoredPayoutOrBuilder> chain = listChain(changed);
-        for (StoredPayoutOrBuilder member : chain) {
-            if (member.getConflictOnlyFromChain() && listPaidMembers(chain).size() <= 1) {
-                updater.update(member, stamp, ReplacementTransitions::clearChainConflict);
+            StoredPayoutOrBuilder other = paidMembers.get(
+                    paidMembers.getFirst().getEvidence().getIdempotencyKey().equals(changedKey) ? 1 : 0);
+            if (!updater.applyEvent(other, new PayoutEvent.ChainPaymentsChanged(true), stamp)
+                    .hasChanged()) {
+                updater.update(other, stamp, _ -> {});
             }
         }
     }
 
-    static void clearChainConflict(StoredPayout.Builder row) {
-        if (row.getConflictOnlyFromChain()) {
-            row.clearConflictOpen().clearConflictOnlyFromChain();
+    /** Closes the conflicts that only {@link #openConflictIfPaidTwice} has opened, if at most one payment is left. */
+    void closeConflictsUnlessPaidTwice(String changedKey, RecordStamp stamp) {
+        List<StoredPayoutOrBuilder> chain = listChain(changedKey);
+        if (listPaidMembers(chain).size() <= 1) {
+            chain.forEach(member -> updater.applyEvent(member, new PayoutEvent.ChainPaymentsChanged(false), stamp));
         }
     }
 
-    /** Returns the chain of {@code payout}, oldest first. */
-    private List<StoredPayoutOrBuilder> listChain(StoredPayoutOrBuilder payout) {
+    /** Returns the chain of {@code idempotencyKey}, oldest first. */
+    private List<StoredPayoutOrBuilder> listChain(String idempotencyKey) {
         List<StoredPayoutOrBuilder> chain = new ArrayList<>();
-        for (StoredPayoutOrBuilder member = ReplacementRules.getLastOfChain(state, payout);
+        for (StoredPayoutOrBuilder member = ReplacementRules.getLastOfChain(state, state.getPayoutView(idempotencyKey));
                 member != null;
                 member = state.findReplacedPayout(member.getEvidence())) {
             chain.add(member);
@@ -130,8 +113,9 @@ final class ReplacementTransitions {
     /** One receipt can show on several members of {@code chain}. It counts for its own payout, or else for the oldest. */
     private static boolean mayHaveOwnPayment(StoredPayoutOrBuilder payout, List<StoredPayoutOrBuilder> chain) {
         return payout.getState() == PayoutState.PAID
-                || PayoutOutcomes.listIdentifiedConflicts(payout).stream()
-                        .filter(PayoutOutcomes::isPaying)
+                || payout.getConflictingReceiptsList().stream()
+                        .filter(Conflicts::isIdentified)
+                        .filter(Conflicts::isPaying)
                         .anyMatch(conflict -> chain.stream()
                                 .noneMatch(member -> hasPrecedence(member, payout, conflict.getReceiptId())));
     }
@@ -139,6 +123,6 @@ final class ReplacementTransitions {
     private static boolean hasPrecedence(StoredPayoutOrBuilder member, StoredPayoutOrBuilder payout, String receiptId) {
         int order = Long.compare(member.getCommitPosition(), payout.getCommitPosition());
         return (order != 0 && member.getReceiptId().equals(receiptId))
-                || (order < 0 && PayoutRules.findConflictIndex(member, receiptId) >= 0);
+                || (order < 0 && PayoutLifecycle.from(member).conflicts().hasReceipt(receiptId));
     }
 }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state.transitions;
 
+import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -9,7 +10,6 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
@@ -18,9 +18,8 @@ import dev.payoutdb.server.node.state.store.RecordStamp;
 /** Applies what an unexplained receipt means for the payout with its key, whether that exists already or comes later. */
 final class UnexplainedReceiptTransitions {
     /** Stands for a receipt that only an operator's inquiry has connected with a key. */
-    private static final Receipt UNIDENTIFIED_RECEIPT = Receipt.newBuilder()
-            .setReceiptId(PayoutRules.UNIDENTIFIED_RECEIPT_ID)
-            .build();
+    private static final Receipt UNIDENTIFIED_RECEIPT =
+            Receipt.newBuilder().setReceiptId(Conflicts.UNIDENTIFIED_RECEIPT_ID).build();
 
     private final ShardState state;
     private final ResultTransitions results;
@@ -38,11 +37,6 @@ final class UnexplainedReceiptTransitions {
 
     /** The bank may have paid {@code idempotencyKey} or a replacement of it, so it may be neither sent nor replaced. */
     void applyWithheldKey(String idempotencyKey, RecordStamp stamp) {
-        Ledger ledger = state.ledgers.find(stamp.epoch());
-        if (ledger != null && !ledger.getStart().hasHistory()) {
-            // A node that applied this record in format version 1 has no such finding, and all nodes must agree.
-            return;
-        }
         StoredPayoutOrBuilder payout = state.findPayoutView(idempotencyKey);
         if (payout == null
                 || (payout.getState() != PayoutState.PAID
@@ -65,21 +59,15 @@ final class UnexplainedReceiptTransitions {
     }
 
     /**
-     * If the new payout of {@code evidence} links its chain to a rebuilt replacement, that replacement's receipt is the one
+     * The new payout of {@code evidence} has linked its chain to a rebuilt replacement, whose receipt is the one
      * for which the earlier keys were withheld. Their conflicts stay if they may also stand for an invalid receipt.
      */
     void removeConflictsOfLinkedChain(PayoutEvidence evidence, RecordStamp stamp) {
-        if (!state.usesRulesOfVersion4()
-                || evidence.getReplaces().isEmpty()
-                || state.getPayoutView(evidence.getIdempotencyKey())
-                        .getReplacedBy()
-                        .isEmpty()) {
-            return;
-        }
         for (StoredPayoutOrBuilder member = state.findReplacedPayout(evidence);
                 member != null;
                 member = state.findReplacedPayout(member.getEvidence())) {
-            if (!state.ledgers.mayHaveUnidentifiedReceipt(member.getEvidence().getIdempotencyKey())) {
+            if (!state.getLedgers()
+                    .mayHaveUnidentifiedReceipt(member.getEvidence().getIdempotencyKey())) {
                 results.removeUnidentifiedConflict(member, stamp);
             }
         }
@@ -105,11 +93,10 @@ final class UnexplainedReceiptTransitions {
         }
     }
 
-    private boolean hasOtherResult(Receipt receipt, StoredPayoutOrBuilder payout) {
-        return state.usesRulesOfVersion4()
-                && (receipt.getInvalidReason().isEmpty()
-                        ? receipt.getDeclined() != PayoutRules.isDeclinedOnArrival(payout)
-                        : receipt.getMayBeReturn());
+    private static boolean hasOtherResult(Receipt receipt, StoredPayoutOrBuilder payout) {
+        return (receipt.getInvalidReason().isEmpty()
+                ? receipt.getDeclined() != PayoutRules.isDeclinedOnArrival(payout)
+                : receipt.getMayBeReturn());
     }
 
     /** A finding without an account is from a gateway's disk, which alone proves no payment. */

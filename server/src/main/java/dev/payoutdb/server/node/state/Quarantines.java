@@ -1,4 +1,4 @@
-package dev.payoutdb.server.node.state.transitions;
+package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.PromotionTrigger;
@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Derives from the epoch starts which nodes are quarantined, and how long the next move from a degraded primary waits. */
-final class Quarantines {
+public final class Quarantines {
     private static final long FIRST_QUARANTINE_MS = 600_000;
     private static final long FIRST_BACKOFF_MS = 60_000;
     private static final int MAX_FACTOR = 16;
@@ -17,7 +17,7 @@ final class Quarantines {
 
     private Quarantines() {}
 
-    static StoredQuarantine applyEpochStart(
+    public static StoredQuarantine applyEpochStart(
             StoredQuarantine previous, EpochStart start, long timestampMs, Map<String, String> nodeSites) {
         if (start.getTrigger() != PromotionTrigger.DEGRADED) {
             return start.getTrigger() == PromotionTrigger.OPERATOR_REQUEST

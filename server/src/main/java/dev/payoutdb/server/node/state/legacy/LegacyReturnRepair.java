@@ -1,4 +1,4 @@
-package dev.payoutdb.server.node.state.transitions;
+package dev.payoutdb.server.node.state.legacy;
 
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutReturn;
@@ -6,38 +6,39 @@ import dev.payoutdb.core.proto.ReturnedPayment;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.StateTables;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
-import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.IndexEntry;
-import dev.payoutdb.server.node.state.store.KeyIndex;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
  * Corrects the returns that the rules before version 4 recorded wrongly. It runs at a record and not in the migration, because
  * nodes migrate at different positions. See journal/bugs/partial-return-counts-as-whole.md.
  */
-final class ReturnRepair {
+final class LegacyReturnRepair {
     private static final int SCAN_LIMIT = 1_000;
 
     private final ShardState state;
-    private final ResultTransitions results;
+    private final LegacyShardRules rules;
+    private final LegacyResultTransitions results;
 
-    ReturnRepair(ShardState state, ResultTransitions results) {
+    LegacyReturnRepair(ShardState state, LegacyResultTransitions results) {
         this.state = state;
+        rules = new LegacyShardRules(state);
         this.results = results;
     }
 
     /** Repairs every payout that is owed, in conflict or without its receipt. */
     void repairAll(RecordStamp stamp) {
-        StateTables tables = state.tables;
-        for (KeyIndex index : List.of(tables.failed, tables.conflicts, tables.pending, tables.awaitingReceipt)) {
-            for (List<IndexEntry> entries = index.scan(0, SCAN_LIMIT);
+        List<BiFunction<Long, Integer, List<IndexEntry>>> scans =
+                List.of(state::scanFailed, state::scanConflicts, state::scanPending, state::scanAwaitingReceipt);
+        for (BiFunction<Long, Integer, List<IndexEntry>> scan : scans) {
+            for (List<IndexEntry> entries = scan.apply(0L, SCAN_LIMIT);
                     !entries.isEmpty();
-                    entries = index.scan(entries.getLast().position(), SCAN_LIMIT)) {
+                    entries = scan.apply(entries.getLast().position(), SCAN_LIMIT)) {
                 for (IndexEntry entry : entries) {
                     repairChain(entry.idempotencyKey(), stamp);
                     forEachInChain(entry.idempotencyKey(), payout -> results.revokeUncheckedReversals(payout, stamp));
@@ -49,7 +50,7 @@ final class ReturnRepair {
 
     /** Repairs the partial returns of {@code idempotencyKey}, which may be empty, and of the payouts that it replaces. */
     void repairChain(String idempotencyKey, RecordStamp stamp) {
-        if (state.usesRulesOfVersion4()) {
+        if (rules.usesRulesOfVersion4()) {
             forEachInChain(idempotencyKey, payout -> {
                 if (payout.hasBankReturn()) {
                     findPartialReturn(payout).ifPresent(returned -> results.applyReturn(returned, stamp));
@@ -74,7 +75,7 @@ final class ReturnRepair {
     private Optional<PayoutReturn> findPartialReturn(StoredPayoutOrBuilder payout) {
         String key = payout.getEvidence().getIdempotencyKey();
         String returnId = payout.getBankReturn().getReceiptId();
-        int index = PayoutRules.findConflictIndex(payout, returnId);
+        int index = LegacyPayoutRules.findConflictIndex(payout, returnId);
         ConflictingReceipt conflict =
                 index < 0 ? ConflictingReceipt.getDefaultInstance() : payout.getConflictingReceipts(index);
         if (conflict.getDeclined() && !returnId.equals(payout.getReceiptId())) {

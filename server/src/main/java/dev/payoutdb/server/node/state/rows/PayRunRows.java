@@ -1,4 +1,4 @@
-package dev.payoutdb.server.node.state.transitions;
+package dev.payoutdb.server.node.state.rows;
 
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;

@@ -1,0 +1,41 @@
+package dev.payoutdb.core.lifecycle;
+
+/** What this cluster has done to send a payout. It says nothing about the bank's result. */
+public sealed interface SendStatus {
+    SendStatus QUEUED = new Queued();
+    SendStatus WITHHELD = new Withheld();
+    SendStatus STOPPED = new Stopped();
+
+    /** Proven unsent, and waiting for a batch. */
+    record Queued() implements SendStatus {}
+
+    /** In a batch that has no outcome yet. */
+    record InBatch(long batchPosition) implements SendStatus {}
+
+    /** The batch may have sent it. Only a proof of the contrary returns it to the outbox. */
+    record MaybeSent(long batchPosition) implements SendStatus {}
+
+    /** In no batch, and never sent again. The bank may have it from another source. */
+    record Withheld() implements SendStatus {}
+
+    /** Proven unsent, and never sent. */
+    record Stopped() implements SendStatus {}
+
+    /** Returns the batch that may have sent the payout, or 0. */
+    default long getBatchPosition() {
+        return switch (this) {
+            case InBatch(long position) -> position;
+            case MaybeSent(long position) -> position;
+            case Queued _, Withheld _, Stopped _ -> 0;
+        };
+    }
+
+    /** Returns the status that no batch admits, and that keeps what is known about earlier sends. */
+    default SendStatus leaveOutbox() {
+        return switch (this) {
+            case Queued _ -> WITHHELD;
+            case InBatch(long position) -> new MaybeSent(position);
+            case MaybeSent _, Withheld _, Stopped _ -> this;
+        };
+    }
+}

@@ -1,0 +1,143 @@
+package dev.payoutdb.server.node.state.legacy;
+
+import dev.payoutdb.core.payout.PaymentHash;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.payout.PayoutReturns;
+import dev.payoutdb.server.node.state.store.RecordStamp;
+
+/** Applies what an unexplained receipt means for the payout with its key, whether that exists already or comes later. */
+final class LegacyUnexplainedReceiptTransitions {
+    /** Stands for a receipt that only an operator's inquiry has connected with a key. */
+    private static final Receipt UNIDENTIFIED_RECEIPT = Receipt.newBuilder()
+            .setReceiptId(LegacyPayoutRules.UNIDENTIFIED_RECEIPT_ID)
+            .build();
+
+    private final ShardState state;
+    private final LegacyShardRules rules;
+    private final LegacyResultTransitions results;
+
+    LegacyUnexplainedReceiptTransitions(ShardState state, LegacyResultTransitions results) {
+        this.state = state;
+        rules = new LegacyShardRules(state);
+        this.results = results;
+    }
+
+    void applyFinding(UnexplainedReceipt finding, RecordStamp stamp) {
+        if (state.getUnexplainedReceipts().addFinding(finding, stamp.timestampMs())) {
+            applyToPayout(finding, stamp);
+        }
+    }
+
+    /** The bank may have paid {@code idempotencyKey} or a replacement of it, so it may be neither sent nor replaced. */
+    void applyWithheldKey(String idempotencyKey, RecordStamp stamp) {
+        Ledger ledger = state.getLedgers().find(stamp.epoch());
+        if (ledger != null && !ledger.getStart().hasHistory()) {
+            // A node that applied this record in format version 1 has no such finding, and all nodes must agree.
+            return;
+        }
+        StoredPayoutOrBuilder payout = state.findPayoutView(idempotencyKey);
+        if (payout == null
+                || (payout.getState() != PayoutState.PAID
+                        && payout.getReplacedBy().isEmpty())) {
+            applyFinding(
+                    UnexplainedReceipt.newBuilder()
+                            .setIdempotencyKey(idempotencyKey)
+                            .setKind(Kind.UNKNOWN_REPLACEMENT)
+                            .setReceipt(UNIDENTIFIED_RECEIPT)
+                            .build(),
+                    stamp);
+        }
+    }
+
+    /** Stops the new payout of {@code evidence} if the bank has a receipt for its key. */
+    void applyEarlierFindings(PayoutEvidence evidence, RecordStamp stamp) {
+        for (UnexplainedReceipt finding : state.getUnexplainedReceipts().findByKey(evidence.getIdempotencyKey())) {
+            applyToPayout(finding, stamp);
+        }
+    }
+
+    /**
+     * If the new payout of {@code evidence} links its chain to a rebuilt replacement, that replacement's receipt is the one
+     * for which the earlier keys were withheld. Their conflicts stay if they may also stand for an invalid receipt.
+     */
+    void removeConflictsOfLinkedChain(PayoutEvidence evidence, RecordStamp stamp) {
+        if (!rules.usesRulesOfVersion4()
+                || evidence.getReplaces().isEmpty()
+                || state.getPayoutView(evidence.getIdempotencyKey())
+                        .getReplacedBy()
+                        .isEmpty()) {
+            return;
+        }
+        for (StoredPayoutOrBuilder member = state.findReplacedPayout(evidence);
+                member != null;
+                member = state.findReplacedPayout(member.getEvidence())) {
+            if (!state.getLedgers()
+                    .mayHaveUnidentifiedReceipt(member.getEvidence().getIdempotencyKey())) {
+                results.removeUnidentifiedConflict(member, stamp);
+            }
+        }
+    }
+
+    /** The receipt of the same payment settles the payout. Any other is a conflict, which an operator must review. */
+    private void applyToPayout(UnexplainedReceipt finding, RecordStamp stamp) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(finding.getIdempotencyKey());
+        Receipt receipt = finding.getReceipt();
+        if (payout == null
+                || (receipt.equals(UNIDENTIFIED_RECEIPT)
+                        && !payout.getReplacedBy().isEmpty())) {
+            return;
+        }
+        if (finding.getKind() != Kind.INVALID && !receipt.getReturnedReceiptId().isEmpty()) {
+            results.applyReturn(PayoutReturns.create(finding), stamp);
+        } else if (payout.getReceiptId().isEmpty() && isSamePayment(finding, payout)) {
+            results.applyReceipt(receipt, stamp);
+        } else if (payout.getReceiptId().isEmpty()
+                || !payout.getReceiptId().equals(receipt.getReceiptId())
+                || hasOtherResult(receipt, payout)) {
+            results.applyConflict(createConflict(finding), stamp);
+        }
+    }
+
+    private boolean hasOtherResult(Receipt receipt, StoredPayoutOrBuilder payout) {
+        return rules.usesRulesOfVersion4()
+                && (receipt.getInvalidReason().isEmpty()
+                        ? receipt.getDeclined() != LegacyPayoutRules.isDeclinedOnArrival(payout)
+                        : receipt.getMayBeReturn());
+    }
+
+    /** A finding without an account is from a gateway's disk, which alone proves no payment. */
+    private static boolean isSamePayment(UnexplainedReceipt finding, StoredPayoutOrBuilder payout) {
+        return (finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty())
+                && PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), finding.getReceipt());
+    }
+
+    private static ConflictingReceipt createConflict(UnexplainedReceipt finding) {
+        Receipt receipt = finding.getReceipt();
+        ConflictingReceipt conflict = switch (finding.getKind()) {
+            case INVALID -> LegacyPayoutRules.createInvalid(receipt);
+            case UNKNOWN_REPLACEMENT ->
+                LegacyPayoutRules.create(
+                        receipt,
+                        "receipt_id=%s is for a replacement of this payout, or for a payment that an operator has connected with it."
+                                .formatted(receipt.getReceiptId()));
+            default ->
+                LegacyPayoutRules.create(
+                        receipt,
+                        "receipt_id=%s has this key, but this cluster did not send it, and it is not known to be the same payment."
+                                .formatted(receipt.getReceiptId()));
+        };
+        return conflict.toBuilder()
+                .setIdempotencyKey(finding.getIdempotencyKey())
+                .setAmountMinor(finding.getAmountMinor())
+                .setCurrency(finding.getCurrency())
+                .build();
+    }
+}

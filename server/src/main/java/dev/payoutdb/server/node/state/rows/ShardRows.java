@@ -1,0 +1,82 @@
+package dev.payoutdb.server.node.state.rows;
+
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.payout.PayoutSummary;
+import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Everything that a record may write. The rules read through {@link dev.payoutdb.server.node.state.ShardState} and write through this
+ * interface, so they know neither the encoding of a row nor its store. An implementation keeps every index, total and listener in
+ * step, and decides nothing.
+ *
+ * <p>A parameter {@code current} must be the payout's present row. It is outdated after the call.
+ */
+public interface ShardRows {
+    /** The entry that a change gets in the change feed. */
+    enum FeedEntry {
+        NONE,
+        ADDITIONAL,
+        /** It takes the place of the payout's earlier entries. */
+        SUPERSEDING
+    }
+
+    @FunctionalInterface
+    interface FeedPolicy {
+        FeedEntry selectEntry(PayoutSummary before, StoredPayoutOrBuilder after);
+    }
+
+    /** Returns the mutable header. */
+    StateHeader.Builder getHeader();
+
+    void insertClaim(KeyClaim claim, RecordStamp stamp);
+
+    /** With {@code linksReplacement}, its pay run also counts a replacement that the payout already has. */
+    void insertPayout(StoredPayout.Builder payout, boolean linksReplacement, RecordStamp stamp);
+
+    /** Applies {@code change} to fields that clients see, which gives the payout and its account a new version. */
+    void updatePayout(
+            StoredPayoutOrBuilder current, RecordStamp stamp, FeedPolicy feed, Consumer<StoredPayout.Builder> change);
+
+    /** Applies {@code change}, which must keep the payout's state. */
+    void updatePayoutWithoutVersion(
+            StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change);
+
+    void markResentAfterBound(StoredPayoutOrBuilder current);
+
+    void markResubmitted(StoredPayoutOrBuilder current);
+
+    /** Counts {@code payout} in the pay run that its evidence has just been given. */
+    void addToPayRun(StoredPayoutOrBuilder payout);
+
+    /** Lists {@code payout}, whose pay run is cancelled, in its account's row, so that later payouts cannot hide it from a corrected file. */
+    void addCancelledRunKey(StoredPayoutOrBuilder payout, RecordStamp stamp);
+
+    /** Records that the record at {@code position} has the body of {@code idempotencyKey}. */
+    void addPosition(long position, String idempotencyKey);
+
+    void insertBatch(long position, StoredBatch batch);
+
+    /** Changes a batch if it is open, and returns its members. */
+    List<String> updateBatch(long position, UnaryOperator<StoredBatch.Builder> change);
+
+    /** Removes an open batch, and returns its members. A second final outcome finds none. */
+    List<String> closeBatch(BatchOutcome outcome, RecordStamp stamp);
+
+    void insertAction(OperatorAction action, RecordStamp stamp);
+
+    /** Adds about {@code rowLimit} payouts of the whole range of {@code ledger} to its totals, and returns the position reached. */
+    long sumWholeRange(Ledger ledger, long afterPosition, int rowLimit);
+
+    /** Ends a chunk. The caller must hold no mutable row. */
+    void finishChunk();
+}

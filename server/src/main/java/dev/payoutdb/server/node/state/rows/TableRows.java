@@ -1,0 +1,323 @@
+package dev.payoutdb.server.node.state.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredOperatorAction;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.StateTables;
+import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.ledger.LedgerRanges;
+import dev.payoutdb.server.node.state.ledger.RecentTotals;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
+import dev.payoutdb.server.node.state.payout.PayoutSummary;
+import dev.payoutdb.server.node.state.store.Account;
+import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.state.store.KeyIndex;
+import dev.payoutdb.server.node.state.store.RecordStamp;
+import dev.payoutdb.server.node.state.store.TotalSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Writes rows to the tables of a key-value store. */
+public final class TableRows implements ShardRows {
+
+    private final ShardState state;
+
+    /** The rows that are unlikely to change again, and are packed at the end of the chunk. */
+    private final List<PayoutEvidence> finishedPayouts = new ArrayList<>();
+
+    public TableRows(ShardState state) {
+        this.state = state;
+    }
+
+    @Override
+    public void insertPayout(StoredPayout.Builder payout, boolean linksReplacement, RecordStamp stamp) {
+        StateTables tables = state.tables;
+        PayoutEvidence evidence = payout.getEvidence();
+        Account account = tables.accounts.findForUpdate(evidence.getAccountId());
+        if (account == null) {
+            account = tables.accounts.add(evidence.getAccountId(), new Account());
+        }
+        payout.setCommitEpoch(stamp.epoch())
+                .setCommitPosition(stamp.position())
+                .setCreatedAtMs(stamp.timestampMs())
+                .setPreviousKey(account.getNewestKey());
+        setVersion(payout, stamp);
+        account.addPayout(evidence, payout.getState(), stamp);
+        tables.payouts.add(evidence.getIdempotencyKey(), payout);
+        tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
+        countIfUnclaimed(payout, 1);
+        tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
+        PayRunRows.linkPayout(state, payout, linksReplacement);
+        updateAggregates(PayoutSummary.ABSENT, payout, stamp);
+    }
+
+    @Override
+    public void updatePayout(
+            StoredPayoutOrBuilder current, RecordStamp stamp, FeedPolicy feed, Consumer<StoredPayout.Builder> change) {
+        StoredPayout.Builder payout = openForUpdate(current);
+        PayoutSummary before = PayoutSummary.create(payout);
+        countIfUnclaimed(payout, -1);
+        change.accept(payout);
+        countIfUnclaimed(payout, 1);
+        setVersion(payout, stamp);
+        FeedEntry entry = feed.selectEntry(before, payout);
+        if (entry != FeedEntry.NONE) {
+            state.tables.changes.recordUpdate(payout, stamp.position(), entry == FeedEntry.SUPERSEDING);
+        }
+        PayoutEvidence evidence = payout.getEvidence();
+        requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
+                .movePayout(evidence, before.state(), payout.getState(), stamp);
+        state.tables.payouts.addDirtyBytes(Math.max(0, payout.getBody().size() - before.bodyBytes()));
+        updateAggregates(before, payout, stamp);
+        // An unresolved entry is about to change again, even if it has its receipt.
+        if (!payout.getReceiptId().isEmpty() && !payout.getBody().isEmpty() && payout.getLedgersCount() == 0) {
+            finishedPayouts.add(evidence);
+        }
+    }
+
+    @Override
+    public void finishChunk() {
+        for (PayoutEvidence evidence : finishedPayouts) {
+            state.tables.payouts.pack(evidence.getIdempotencyKey());
+            state.tables.accounts.pack(evidence.getAccountId());
+        }
+        finishedPayouts.clear();
+    }
+
+    @Override
+    public void markResentAfterBound(StoredPayoutOrBuilder current) {
+        openForUpdate(current).setResentAfterBound(true);
+    }
+
+    @Override
+    public void markResubmitted(StoredPayoutOrBuilder current) {
+        countIfUnclaimed(current, -1);
+        openForUpdate(current).setResubmitted(true);
+    }
+
+    private void countIfUnclaimed(StoredPayoutOrBuilder payout, int change) {
+        if (PayoutRules.isKnownOnlyFromReceipt(payout)
+                && !Ledger.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
+                && !isPayRunImplied(payout)) {
+            StateHeader.Builder header = state.tables.header;
+            header.setUnclaimedRebuiltCount(header.getUnclaimedRebuiltCount() + change);
+        }
+    }
+
+    /** A reissue names no pay run, so only its original needs a claim. The rules before version 5 counted both. */
+    private boolean isPayRunImplied(StoredPayoutOrBuilder rebuilt) {
+        PayoutEvidence evidence = rebuilt.getEvidence();
+        Ledger ledger = state.ledgers.find(rebuilt.getCommitEpoch());
+        StoredPayoutOrBuilder original = state.findReplacedPayout(evidence);
+        return ledger != null
+                && ledger.getStart().getRulesVersion() >= 5
+                && original != null
+                && original.getCommitPosition() < rebuilt.getCommitPosition()
+                && Reissues.isReissue(evidence.getIdempotencyKey(), evidence.getReplaces());
+    }
+
+    @Override
+    public void updatePayoutWithoutVersion(
+            StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
+        StoredPayout.Builder payout = openForUpdate(current);
+        PayoutSummary before = PayoutSummary.create(payout);
+        change.accept(payout);
+        updateAggregates(before, payout, stamp);
+    }
+
+    @Override
+    public void addCancelledRunKey(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+        PayoutEvidence evidence = payout.getEvidence();
+        requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
+                .addCancelledRunKey(evidence.getIdempotencyKey());
+        state.tables.accounts.pack(evidence.getAccountId());
+        state.getListeners().forEach(listener -> listener.onAccountChanged(evidence.getAccountId(), stamp.position()));
+        notifyListeners(payout, stamp);
+    }
+
+    /** Returns the mutable row of {@code current}, which must be the payout's present row. */
+    private StoredPayout.Builder openForUpdate(StoredPayoutOrBuilder current) {
+        return current instanceof StoredPayout clean
+                ? state.tables.payouts.add(clean.getEvidence().getIdempotencyKey(), clean.toBuilder())
+                : (StoredPayout.Builder) current;
+    }
+
+    private static void setVersion(StoredPayout.Builder payout, RecordStamp stamp) {
+        payout.setVersionEpoch(stamp.epoch())
+                .setVersion(stamp.position())
+                .setUpdatedAtMs(Math.max(payout.getUpdatedAtMs(), stamp.timestampMs()));
+    }
+
+    private void updateAggregates(PayoutSummary before, StoredPayout.Builder payout, RecordStamp stamp) {
+        PayoutSummary after = PayoutSummary.create(payout);
+        if (!after.equals(before)) {
+            updateTotals(before, after, payout);
+            updateIndexes(before, after, payout);
+        }
+        notifyListeners(payout, stamp);
+    }
+
+    private void notifyListeners(StoredPayoutOrBuilder payout, RecordStamp stamp) {
+        for (StateListener listener : state.getListeners()) {
+            listener.onPayoutChanged(payout, stamp.position());
+        }
+    }
+
+    private void updateTotals(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
+        state.ledgers.movePayout(payout, before, after);
+        before.addIfOwed(state.tables.owedTotals, payout.getEvidence(), -1);
+        after.addIfOwed(state.tables.owedTotals, payout.getEvidence(), 1);
+        state.tables.payRuns.movePayout(payout, before, after);
+        PayRunRows.recordPaidChange(
+                state, payout, after.computeChange(before, summary -> summary.state() == PayoutState.PAID));
+    }
+
+    private void updateIndexes(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
+        StateTables tables = state.tables;
+        int pendingChange = after.computeChange(before, summary -> summary.state() == PayoutState.PENDING);
+        int conflictChange = after.computeChange(before, PayoutSummary::hasOpenConflict);
+        updateIndex(tables.pending, pendingChange, payout);
+        updateIndex(tables.awaitingReceipt, after.computeChange(before, PayoutSummary::isAwaitingReceipt), payout);
+        updateIndex(tables.failed, after.computeChange(before, PayoutSummary::needsReplacement), payout);
+        tables.historyIndexes.movePayout(payout, before.state());
+        updateIndex(tables.conflicts, conflictChange, payout);
+        StateHeader.Builder header = tables.header;
+        header.setPendingCount(header.getPendingCount() + pendingChange);
+        header.setConflictCount(header.getConflictCount() + conflictChange);
+        header.setUncertainCount(header.getUncertainCount()
+                + after.computeChange(before, summary -> summary.state() == PayoutState.UNCERTAIN));
+        header.setUnresolvedCount(
+                header.getUnresolvedCount() + after.computeChange(before, PayoutSummary::isOpenUnresolved));
+        header.setLateReceiptCount(
+                header.getLateReceiptCount() + after.computeChange(before, PayoutSummary::hasLateReceipt));
+    }
+
+    private static void updateIndex(KeyIndex index, int change, StoredPayoutOrBuilder payout) {
+        if (change > 0) {
+            index.insert(payout.getCommitPosition(), payout.getEvidence().getIdempotencyKey());
+        } else if (change < 0) {
+            index.delete(payout.getCommitPosition());
+        }
+    }
+
+    @Override
+    public StateHeader.Builder getHeader() {
+        return state.tables.header;
+    }
+
+    @Override
+    public void insertClaim(KeyClaim claim, RecordStamp stamp) {
+        state.tables.claims.addPacked(claim.getIdempotencyKey(), claim.getAccountId());
+        for (StateListener listener : state.getListeners()) {
+            listener.onClaimAdded(claim.getIdempotencyKey(), stamp.position());
+        }
+    }
+
+    @Override
+    public void addToPayRun(StoredPayoutOrBuilder payout) {
+        state.tables.payRuns.adoptPayout(payout);
+        PayRunRows.linkPayout(state, payout, true);
+    }
+
+    @Override
+    public void addPosition(long position, String idempotencyKey) {
+        state.tables.positions.append(position, idempotencyKey);
+    }
+
+    @Override
+    public void insertBatch(long position, StoredBatch batch) {
+        state.openBatches.put(position, batch);
+        state.tables.batches.insert(position, batch);
+    }
+
+    @Override
+    public List<String> updateBatch(long position, UnaryOperator<StoredBatch.Builder> change) {
+        StoredBatch batch = state.openBatches.get(position);
+        if (batch == null) {
+            return List.of();
+        }
+        StoredBatch changed = change.apply(batch.toBuilder()).build();
+        state.openBatches.put(position, changed);
+        state.tables.batches.put(position, changed);
+        return batch.getBatch().getIdempotencyKeysList();
+    }
+
+    @Override
+    public List<String> closeBatch(BatchOutcome outcome, RecordStamp stamp) {
+        long batchPosition = outcome.getBatchPosition();
+        StoredBatch batch = state.openBatches.remove(batchPosition);
+        if (batch == null) {
+            return List.of();
+        }
+        state.tables.batches.delete(batchPosition);
+        for (StateListener listener : state.getListeners()) {
+            listener.onBatchClosed(batch.getBatch(), outcome, stamp.position());
+        }
+        return batch.getBatch().getIdempotencyKeysList();
+    }
+
+    @Override
+    public void insertAction(OperatorAction action, RecordStamp stamp) {
+        state.tables.actions.put(
+                stamp.position(),
+                StoredOperatorAction.newBuilder()
+                        .setAction(action)
+                        .setPosition(stamp.position())
+                        .setTimestampMs(stamp.timestampMs())
+                        .build());
+    }
+
+    /** Reads rows only where {@link RecentTotals} has no bucket that fits: at the ends of the range, and before this node's start. */
+    @Override
+    public long sumWholeRange(Ledger ledger, long afterPosition, int rowLimit) {
+        long endPosition = ledger.getWholeThroughPosition();
+        long position = afterPosition;
+        int rowCount = 0;
+        while (position < endPosition && rowCount < rowLimit) {
+            long bucketEnd = Math.min(RecentTotals.getBucketEnd(position + 1), ledger.getEndPosition());
+            TotalSet bucket = state.ledgers.recentTotals.findTotals(position + 1);
+            if (bucket != null && position == RecentTotals.getBucketEnd(position) && bucketEnd <= endPosition) {
+                ledger.totals.addAll(bucket);
+            } else {
+                rowCount += sumRows(ledger, position, Math.min(bucketEnd, endPosition));
+            }
+            position = Math.min(bucketEnd, endPosition);
+        }
+        return position;
+    }
+
+    /** Adds the payouts of {@code (afterPosition, endPosition]} to the totals, and returns the number of rows read. */
+    private int sumRows(Ledger ledger, long afterPosition, long endPosition) {
+        int rowCount = 0;
+        List<IndexEntry> entries = state.scanPositions(afterPosition, endPosition, RecentTotals.BUCKET_POSITIONS);
+        while (!entries.isEmpty()) {
+            for (IndexEntry entry : entries) {
+                StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
+                if (payout.getCommitPosition() == entry.position()) {
+                    ledger.totals.add(
+                            payout.getEvidence(),
+                            payout.getState(),
+                            LedgerRanges.getEntryStatus(payout.getGapStatus()),
+                            1);
+                }
+            }
+            rowCount += entries.size();
+            entries = state.scanPositions(entries.getLast().position(), endPosition, RecentTotals.BUCKET_POSITIONS);
+        }
+        return rowCount;
+    }
+}
