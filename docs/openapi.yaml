@@ -1976,7 +1976,11 @@ components:
         standby: {type: [string, 'null']}
         payouts_at_risk:
           $ref: '#/components/schemas/OptionalCount'
-          description: The size of the gap ledger if the primary died now.
+          description: >-
+            The size of the gap ledger if the primary died now, by the standby's last report. The standby may have more by now.
+        write_blocker:
+          description: Why the shard's state permits no new payout, or null.
+          oneOf: [{$ref: '#/components/schemas/Blocker'}, {type: 'null'}]
         payout_count: {$ref: '#/components/schemas/OptionalCount'}
         pending_count: {$ref: '#/components/schemas/OptionalCount'}
         uncertain_count: {$ref: '#/components/schemas/OptionalCount'}

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node;
 
+import dev.payoutdb.core.proto.CopyConfirmation;
 import dev.payoutdb.core.proto.Degradation;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
@@ -11,6 +12,7 @@ import dev.payoutdb.server.node.replication.LogFetcher;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.AgreedFields;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Optional;
@@ -86,6 +88,9 @@ final class Follower implements NodeRole, DegradationDetector.Host {
 
     /** Follows {@code sender} unless a newer primary is known, and returns whether it is a new one. */
     boolean receiveAnnouncement(String sender, PrimaryAnnouncement received) {
+        if (received.hasCopyConfirmation()) {
+            receiveCopyConfirmation(received.getCopyConfirmation());
+        }
         boolean isNewEpoch = received.getEpoch() > announcement.getEpoch();
         if (isNewEpoch
                 || (received.getEpoch() == announcement.getEpoch()
@@ -99,6 +104,14 @@ final class Follower implements NodeRole, DegradationDetector.Host {
             fetcher.fetch();
         }
         return isNewEpoch;
+    }
+
+    /** A late confirmation counts too: it proves that the primary lived after this process had fsynced the copy. */
+    private void receiveCopyConfirmation(CopyConfirmation confirmation) {
+        if (confirmation.getIncarnation() == context.messenger().getIncarnation()
+                && LogSummaries.contains(context.getLog().getSummary(), confirmation.getDurable())) {
+            context.getReplayPoint().advanceTo(confirmation.getDurable().getPosition());
+        }
     }
 
     /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind for promotion. */
@@ -145,7 +158,8 @@ final class Follower implements NodeRole, DegradationDetector.Host {
                 .setLacksState(context.stateMachine().isRepairing())
                 .setNodeSitesHash(AgreedFields.hashNodeSites(
                         AgreedFields.getNodeSites(context.environment().getTopology(), context.shard())))
-                .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount())
+                .setReceivedPayoutCount(context.getReplayPoint().countPayouts())
+                .setHasUnconfirmedCopy(context.getReplayPoint().getPosition() < durable.getPosition())
                 .build();
         for (String node : suspectsPrimary() ? context.getPeerNodes() : List.of(primary)) {
             context.send(node, context.createMessage().setFollowerReport(report));

@@ -47,6 +47,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WritePacer;
@@ -264,6 +265,9 @@ final class Primary implements NodeRole, WitnessRetention {
             reconciler.observeFollower(follower, report);
             followers.verifyHistory(follower, report);
             followers.receive(follower, checkedReport);
+            if (report.getHasUnconfirmedCopy() && state.checkToken(report.getDurable()) instanceof TokenCheck.Reached) {
+                confirmEpoch(() -> followers.confirmCopy(follower, report));
+            }
         } else {
             heldReports.put(follower, report);
             recoveryTrimmer.receiveReport(follower, checkedReport);
@@ -477,7 +481,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setPlacement(automaticSwitchovers.getPlacement())
                 .setPayoutsAtRisk(Math.max(
                         0,
-                        header.getPayoutCount() - followers.getReport(standby).getAppliedPayoutCount()))
+                        header.getPayoutCount() - followers.getReport(standby).getReceivedPayoutCount()))
                 .setPendingCount(header.getPendingCount())
                 .setUncertainCount(header.getUncertainCount())
                 .setUnresolvedCount(header.getUnresolvedCount())

@@ -3,6 +3,7 @@ package dev.payoutdb.server.router;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,16 @@ final class ReadCache {
 
     /** {@code result} reflects every commit before {@code provenNanos}, on the router's clock. */
     record Entry(
-            String identifier, int shard, ReadResult result, String nodeName, long sentAtNanos, long provenNanos) {}
+            String identifier,
+            int shard,
+            ReadResult result,
+            String nodeName,
+            long sentAtNanos,
+            long hiddenNanos,
+            long provenNanos) {}
 
     private final NodeDirectory directory;
+    private final HiddenPauseClock clock;
     private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
     /** The hash of each entry's identifier. It spares a miss the processor's cache misses on the entry itself. */
     private final int[] entryHashes = new int[SLOT_COUNT];
@@ -33,7 +41,8 @@ final class ReadCache {
     /** The hash of the last row that a follower answered for, by slot. */
     private final int[] lastHashes = new int[SLOT_COUNT];
 
-    ReadCache(NodeDirectory directory) {
+    ReadCache(NodeDirectory directory, HiddenPauseClock clock) {
+        this.clock = clock;
         this.directory = directory;
     }
 
@@ -41,8 +50,14 @@ final class ReadCache {
         return read.kind == ReadQuery.Kind.PAYOUT || read.kind == ReadQuery.Kind.ACCOUNT;
     }
 
-    /** Stores the FOUND {@code result} of a cacheable read that was sent at {@code sentAtNanos}. */
-    void put(ShardRead read, ReadResult result, String nodeName, boolean fromPrimary, long sentAtNanos) {
+    /** Stores the FOUND {@code result} of a cacheable read that was sent at {@code sentAtNanos}, after {@code hiddenNanos} of hidden pauses. */
+    void put(
+            ShardRead read,
+            ReadResult result,
+            String nodeName,
+            boolean fromPrimary,
+            long sentAtNanos,
+            long hiddenNanos) {
         String identifier = getIdentifier(read);
         int slot = getSlot(identifier);
         if (!fromPrimary && lastHashes[slot] != identifier.hashCode()) {
@@ -58,7 +73,7 @@ final class ReadCache {
         long provenNanos = sentAtNanos - stalenessNanos - stalenessNanos / ShardRead.CLOCK_DRIFT_DIVISOR;
         int entrySlot = slot + (fromPrimary ? 1 : 0);
         entryHashes[entrySlot] = identifier.hashCode();
-        entries[entrySlot] = new Entry(identifier, read.shard, result, nodeName, sentAtNanos, provenNanos);
+        entries[entrySlot] = new Entry(identifier, read.shard, result, nodeName, sentAtNanos, hiddenNanos, provenNanos);
     }
 
     /** Returns the newest entry that satisfies the cacheable {@code read}, or null. */
@@ -81,7 +96,7 @@ final class ReadCache {
     }
 
     private boolean satisfiesRead(Entry entry, ShardRead read, long nowNanos) {
-        if (nowNanos - entry.sentAtNanos > MAX_AGE_NANOS) {
+        if (nowNanos - entry.sentAtNanos > MAX_AGE_NANOS || entry.hiddenNanos != clock.pollHiddenNanos(nowNanos)) {
             return false;
         }
         ReadResult result = entry.result;

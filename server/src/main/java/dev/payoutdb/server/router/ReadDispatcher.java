@@ -13,6 +13,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import io.micrometer.core.instrument.Counter;
@@ -54,6 +55,7 @@ final class ReadDispatcher {
         final List<@Nullable ShardRead> reads = new ArrayList<>();
         int openCount;
         long sentAtNanos;
+        long hiddenNanos;
         long sentAtMs;
         long firstDeadlineMs = Long.MAX_VALUE;
         boolean acknowledged;
@@ -72,6 +74,7 @@ final class ReadDispatcher {
     private final NodeDirectory directory;
     private final FutureTokenCheck futureTokens;
     private final ReplicaSelector selector;
+    private final HiddenPauseClock pauseClock;
     private final ReadCache cache;
     private final Map<String, Batch> openBatchesByPath = new HashMap<>();
     private final List<Batch> unsentBatches = new ArrayList<>();
@@ -93,7 +96,8 @@ final class ReadDispatcher {
         sweepTimer = new CoalescingTimer(loop::schedule);
         this.directory = directory;
         this.selector = new ReplicaSelector(directory);
-        this.cache = new ReadCache(directory);
+        this.pauseClock = new HiddenPauseClock(environment.loop());
+        this.cache = new ReadCache(directory, pauseClock);
         this.requestIds = new RequestIds(environment.createRandomId());
         MeterRegistry metrics = environment.metrics();
         this.followerAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "replica");
@@ -200,6 +204,7 @@ final class ReadDispatcher {
             }
             long requestId = requestIds.takeId();
             batch.sentAtNanos = nowNanos;
+            batch.hiddenNanos = pauseClock.pollHiddenNanos(nowNanos);
             batch.sentAtMs = nowMs;
             sentBatches.put(requestId, batch);
             openBatchesByPath.remove(batch.path);
@@ -259,7 +264,7 @@ final class ReadDispatcher {
                 if (result.getStatus() == ReadResult.Status.FOUND
                         && ReadCache.isCacheable(read)
                         && environment.getSetting(Setting.READ_CACHE_ENABLED) != 0) {
-                    cache.put(read, result, batch.node.name, batch.toPrimary, batch.sentAtNanos);
+                    cache.put(read, result, batch.node.name, batch.toPrimary, batch.sentAtNanos, batch.hiddenNanos);
                 }
                 // A claim that exists is the first half of a read.
                 if (result.getClaimAccountId().isEmpty()) {

@@ -108,7 +108,8 @@ final class VirtualRuntime {
 
             @Override
             public long currentTimeMillis() {
-                throw new AssertionError("Routing must not use the wall clock");
+                // Processes disagree by days, so that no answer can rely on the wall clock's value.
+                return Math.floorDiv(nowNanos - 500 * clockOffsetsNanos.get(name), NANOS_PER_MS);
             }
 
             @Override

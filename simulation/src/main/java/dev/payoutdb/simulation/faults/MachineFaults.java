@@ -33,6 +33,7 @@ final class MachineFaults {
         POWER_CUT_INSIDE_TASK,
         ORDERLY_STOP,
         PAUSE,
+        SUSPENSION,
         STUCK_DISK,
         ISOLATION,
         INBOUND_ISOLATION,
@@ -88,6 +89,7 @@ final class MachineFaults {
             case POWER_CUT_INSIDE_TASK -> storage.armPowerCut(random.nextInt(MAX_CHANGES_BEFORE_POWER_CUT));
             case ORDERLY_STOP -> machine.stopInOrder(() -> clock.undoLater(machine::start));
             case PAUSE -> clock.switchOn("pause", name, loop::setPaused);
+            case SUSPENSION -> clock.switchOn("suspension", name, loop::setSuspended);
             case STUCK_DISK -> clock.switchOn("stuck-disk", name, loop::setDiskStuck);
             case ISOLATION -> clock.blockPackets("isolation", name, SimulatedCluster.matchPartition(side, others));
             case INBOUND_ISOLATION ->
@@ -96,7 +98,7 @@ final class MachineFaults {
                 clock.blockPackets("outbound-isolation", name, SimulatedCluster.matchDirection(side, others));
             case CLOCK_STEP -> {
                 cluster.getWorld().trace().recordEvent("fault.clock-step", name);
-                loop.stepWallClock(random.nextLong(-3_600_000, 3_600_000));
+                loop.stepWallClock(random.nextLong(loop.wasSuspended() ? 0 : -3_600_000, 3_600_000));
             }
             case FULL_DISK -> clock.switchOn("full-disk", name, storage::setFull);
             case FAILED_SYNC -> storage.armSyncFailure();

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppendReply;
@@ -180,8 +181,22 @@ public final class ProtocolMonitor {
                                     world.scheduler().getNowNanos());
                 }
             }
-            case FOLLOWER_REPORT ->
+            case FOLLOWER_REPORT -> {
                 checkReport(source, shard, envelope.getFollowerReport().getDurable());
+                getCopiedChunks(source)
+                        .recordReport(
+                                envelope.getFollowerReport(), world.scheduler().getNowNanos());
+            }
+            case PRIMARY_ANNOUNCEMENT -> {
+                PrimaryAnnouncement announcement = envelope.getPrimaryAnnouncement();
+                if (announcement.hasCopyConfirmation()) {
+                    getCopiedChunks(packet.destination())
+                            .checkConfirmation(
+                                    source,
+                                    announcement.getCopyConfirmation().getDurable(),
+                                    nanos -> witnessReplies.get(shard).wasSealed(announcement.getEpoch(), nanos));
+                }
+            }
             case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {
                 getCopiedChunks(packet.destination()).recordFetchReply(envelope.getFetchReply());

@@ -4,6 +4,7 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,10 @@ public final class SimulatedEventLoop implements EventLoop {
     private final String processName;
     private final long maxBlockingNanos;
     private final Consumer<Throwable> onFailure;
-    private final long monotonicOriginNanos;
+    private long monotonicOriginNanos;
+    private OptionalLong suspendedAtNanos = OptionalLong.empty();
+    private boolean hasSteppedBackward;
+    private boolean wasSuspended;
     private final long timerLatenessNanos;
     private final Deque<Runnable> pausedTasks = new ArrayDeque<>();
     private final Deque<Runnable> stuckWork = new ArrayDeque<>();
@@ -46,7 +50,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public long nanoTime() {
-        return monotonicOriginNanos + world.scheduler().getNowNanos();
+        return monotonicOriginNanos + suspendedAtNanos.orElse(world.scheduler().getNowNanos());
     }
 
     @Override
@@ -95,9 +99,25 @@ public final class SimulatedEventLoop implements EventLoop {
         }
     }
 
+    /** Pauses the process as a hypervisor does, so that only the wall clock shows the pause. A backward step could hide even that. */
+    public void setSuspended(boolean suspended) {
+        if (suspended && suspendedAtNanos.isEmpty() && !hasSteppedBackward) {
+            suspendedAtNanos = OptionalLong.of(world.scheduler().getNowNanos());
+            wasSuspended = true;
+        }
+        setPaused(suspended);
+    }
+
+    /** Returns whether a backward step of the wall clock could remove the only evidence of a pause. */
+    public boolean wasSuspended() {
+        return wasSuspended;
+    }
+
     public void setPaused(boolean paused) {
         this.paused = paused;
         if (!paused) {
+            monotonicOriginNanos = nanoTime() - world.scheduler().getNowNanos();
+            suspendedAtNanos = OptionalLong.empty();
             world.scheduler().scheduleNanos(0, this::runNextPausedTask);
         }
     }
@@ -128,6 +148,7 @@ public final class SimulatedEventLoop implements EventLoop {
     }
 
     public void stepWallClock(long stepMs) {
+        hasSteppedBackward |= stepMs < 0;
         wallClockOffsetMs += stepMs;
     }
 

@@ -220,15 +220,67 @@ class CatchUpTest extends Scenario {
     }
 
     @SeededTest
-    void listsWhatWasCaughtUpInAWrongSuspicion(long seed) {
+    void omitsWhatThePrimaryConfirmedAfterAWrongSuspicion(long seed) {
+        start(seed);
+        suspectWrongly(writeGap().getLast());
+        assertThat(countPayoutsAtRisk()).isZero();
+        String key = writePayout();
+        cluster.runFor(1_000);
+        assertThat(countPayoutsAtRisk()).isOne();
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        assertLedgerRecovered(List.of(key));
+    }
+
+    @SeededTest
+    void listsWhatWasCaughtUpInAWrongSuspicionAndNeverConfirmed(long seed) {
         start(seed);
         List<String> keys = new ArrayList<>(writeGap());
+        network.dropPackets(CatchUpTest::isCopyConfirmation);
         suspectWrongly(keys.getLast());
         keys.add(writePayout());
+        assertThat(countPayoutsAtRisk()).isEqualTo(keys.size());
 
         awaitPromotionAfter(firstPrimary::destroy);
 
         assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void listsWhatOnlyASealedPrimaryHasHeardOf(long seed) {
+        start(seed);
+        List<String> keys = writeGap();
+        // The first candidacy seals the witnesses, and its process ends before the epoch start.
+        PacketFilter appends = network.dropPackets(matchFrom(standby, MessageCase.WITNESS_APPEND));
+        PacketFilter reports = network.dropPackets(matchTo(firstPrimary, MessageCase.FOLLOWER_REPORT));
+        network.dropPackets(packet -> packet.involves(firstPrimary.getName()) && !packet.involves(standby.getName()));
+        awaitMatch(appends);
+        PacketFilter candidacies = network.dropPackets(
+                packet -> packet.envelope().getCoordinatorRequest().hasTakeEpoch());
+        restart(standby);
+        reports.remove();
+        stall.remove();
+        List<Packet> answers = recordPackets(
+                matchTo(standby, MessageCase.FETCH_REPLY).and(packet -> packet.involves(firstPrimary.getName())));
+        runUntil("the sealed primary answers a fetch", () -> !answers.isEmpty());
+        cluster.runFor(100);
+
+        awaitPromotionAfter(() -> {
+            firstPrimary.destroy();
+            candidacies.remove();
+            appends.remove();
+        });
+
+        assertLedgerRecovered(keys);
+    }
+
+    private static boolean isCopyConfirmation(Packet packet) {
+        return packet.envelope().getPrimaryAnnouncement().hasCopyConfirmation();
+    }
+
+    private long countPayoutsAtRisk() {
+        return firstPrimary.getNode().getStatus().getPrimaryStatus().getPayoutsAtRisk();
     }
 
     @SeededTest

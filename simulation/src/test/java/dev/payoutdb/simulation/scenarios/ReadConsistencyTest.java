@@ -26,12 +26,11 @@ import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Results;
 import dev.payoutdb.simulation.workload.Session;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads stay within their token and their budget. The session checks each answer against the committed log. */
 class ReadConsistencyTest extends Scenario {
@@ -281,35 +280,48 @@ class ReadConsistencyTest extends Scenario {
     }
 
     @Test
-    void keepsToTheBudgetAfterAPauseOfARegion() throws ReflectiveOperationException {
+    void keepsToTheBudgetAfterAPauseOfARegion() {
         assertRefused(readAfterPauseOfWest(false));
     }
 
     @Test
-    @ExpectedToFail(value = "A freshness proof ages only on the monotonic clock", withExceptions = AssertionError.class)
-    void keepsToTheBudgetAfterAPauseThatStopsTheMonotonicClock() throws ReflectiveOperationException {
+    void keepsToTheBudgetAfterAPauseThatStopsTheMonotonicClock() {
         assertRefused(readAfterPauseOfWest(true));
     }
 
+    @SeededTest
+    void answersNothingFromTheCacheAfterAPauseThatStopsTheRoutersMonotonicClock(long seed) {
+        start(seed);
+        String key = writePayout();
+        awaitState(key, PayoutState.PAID);
+        cluster.runFor(2_000);
+        for (int index = 0; index < 3; index++) {
+            assertThat(tryRead(createSession(), key, OptionalLong.of(5_000))).isInstanceOf(Result.Success.class);
+        }
+        List<Machine> routers = cluster.getMachines(ProcessKind.ROUTER);
+        network.dropPackets(packet -> packet.hasKind(MessageCase.READ_REQUEST));
+        assertThat(tryRead(createSession(), key, OptionalLong.of(5_000))).isInstanceOf(Result.Success.class);
+
+        routers.forEach(router -> router.getLoop().setSuspended(true));
+        cluster.runFor(10_000);
+        routers.forEach(router -> router.getLoop().setSuspended(false));
+
+        assertRefused(tryRead(createSession(), key, OptionalLong.of(5_000)));
+    }
+
     /** Reads, with a budget of 5 s, a payout that was written in the east 10 s before the end of the pause. */
-    private Result<?> readAfterPauseOfWest(boolean stopsClocks) throws ReflectiveOperationException {
-        runSetUp(() -> start(1));
+    private Result<?> readAfterPauseOfWest(boolean stopsClocks) {
+        start(1);
         cluster.runFor(2_000);
         List<Machine> machines = cluster.getMachines(Site.WEST);
         isolate(machines);
-        machines.forEach(machine -> machine.getLoop().setPaused(true));
-        long startNanos = cluster.getWorld().scheduler().getNowNanos();
+        BiConsumer<SimulatedEventLoop, Boolean> pauseSetter =
+                stopsClocks ? SimulatedEventLoop::setSuspended : SimulatedEventLoop::setPaused;
+        machines.forEach(machine -> pauseSetter.accept(machine.getLoop(), true));
         PayoutRequest request = createRequest();
-        runSetUp(() -> write(clients.createSession(Site.EAST), request));
+        write(clients.createSession(Site.EAST), request);
         cluster.runFor(10_000);
-        long hiddenNanos = stopsClocks ? cluster.getWorld().scheduler().getNowNanos() - startNanos : 0;
-        // The simulation has no fault that stops a monotonic clock.
-        Field origin = SimulatedEventLoop.class.getDeclaredField("monotonicOriginNanos");
-        origin.setAccessible(true);
-        for (Machine machine : machines) {
-            origin.setLong(machine.getLoop(), origin.getLong(machine.getLoop()) - hiddenNanos);
-            machine.getLoop().setPaused(false);
-        }
+        machines.forEach(machine -> pauseSetter.accept(machine.getLoop(), false));
         return tryRead(createSession(), request.getIdempotencyKey(), OptionalLong.of(5_000));
     }
 

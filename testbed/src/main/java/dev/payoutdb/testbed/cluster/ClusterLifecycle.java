@@ -56,7 +56,7 @@ final class ClusterLifecycle {
             // Under the lock, so that a concurrent start of the same directory finds the processes and is refused.
             ClusterFile file = directory.callLocked(() -> startProcesses(options));
             options.progressListener.accept("Waiting until every shard serves from east");
-            new ClusterReadiness(file, true).awaitReady();
+            new ClusterReadiness(file, true).awaitReady(options.progressListener);
         } catch (RuntimeException exception) {
             if (watchdog != null) {
                 supervisor.abort();

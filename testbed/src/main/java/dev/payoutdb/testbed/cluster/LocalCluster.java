@@ -218,12 +218,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every shard has a primary that accepts writes, in any site, which every running node follows, and which has readmitted every running witness. */
     public void awaitReady() {
-        new ClusterReadiness(getClusterFile(), false).awaitReady();
+        new ClusterReadiness(getClusterFile(), false).awaitReady(_ -> {});
     }
 
     /** Switches each primary over to its shard's first node, and waits as {@link #up} does. All processes must run. */
     public void failBack() {
-        new ClusterReadiness(getClusterFile(), true).awaitReady();
+        new ClusterReadiness(getClusterFile(), true).awaitReady(_ -> {});
     }
 
     /** Stops every process gracefully. The data stays. */

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ final class ChangeFilter {
     private record Page(long endPosition, ImmutableIntArray hashes) {}
 
     private final StateView state;
-    private final ProvenTime coveredTime = new ProvenTime();
+    private final ProvenTime coveredTime;
     /** For each hash, a position at or after its last change. An absent hash has 0. */
     private final Int2LongOpenHashMap positionsByHash = new Int2LongOpenHashMap();
 
@@ -39,7 +40,8 @@ final class ChangeFilter {
     private long epoch;
     private long coveredPosition;
 
-    ChangeFilter(StateView state) {
+    ChangeFilter(StateView state, HiddenPauseClock clock) {
+        coveredTime = new ProvenTime(clock);
         this.state = state;
     }
 
@@ -56,8 +58,8 @@ final class ChangeFilter {
         return Math.max(coveredPosition, state.getApplied().getPosition());
     }
 
-    /** Adds the page of a reply to the probe of {@code probeNanos}. Returns whether a further page is needed. */
-    boolean addPage(ChangePage page, LogPoint committed, long probeNanos) {
+    /** Adds the page of a reply to the probe of {@code probeTimestamp}. Returns whether a further page is needed. */
+    boolean addPage(ChangePage page, LogPoint committed, long probeTimestamp) {
         discardApplied();
         if (committed.getEpoch() != epoch || page.getAfterPosition() > getKnownPosition()) {
             return false;
@@ -78,7 +80,7 @@ final class ChangeFilter {
         if (coveredPosition < committed.getPosition()) {
             return isNew;
         }
-        coveredTime.advance(probeNanos);
+        coveredTime.advance(probeTimestamp);
         return false;
     }
 

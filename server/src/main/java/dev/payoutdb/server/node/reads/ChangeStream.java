@@ -9,6 +9,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,11 @@ final class ChangeStream {
     /** Present while this node is a primary and has recorded every change. */
     private @Nullable ChangeLog log;
 
-    ChangeStream(Environment environment, StateView state, ReadHost host) {
+    ChangeStream(Environment environment, StateView state, ReadHost host, HiddenPauseClock clock) {
         this.environment = environment;
         this.state = state;
         this.host = host;
-        this.filter = new ChangeFilter(state);
+        this.filter = new ChangeFilter(state, clock);
     }
 
     private boolean isEnabled() {

@@ -9,13 +9,14 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Proves how fresh a node's state is, on the node's own monotonic clock.
+ * Proves how fresh a node's state is, on the node's own clocks.
  *
  * <p>A follower notes the time, and asks the primary for its commit position. Once that record is applied, the state
  * holds everything that was committed before the noted time. The primary answers, and proves its own freshness, only
@@ -34,8 +35,8 @@ final class FreshnessProver {
     private static final int MAX_PENDING_PROOFS = 1_024;
     private static final int MAX_UNCONFIRMED_COUNT = 1_024;
 
-    /** Becomes a proof for {@code probeNanos} when {@code committed} is applied. */
-    private record PendingProof(long probeNanos, LogPoint committed, long receivedAtMs) {}
+    /** Becomes a proof for {@code probeTimestamp} when {@code committed} is applied. */
+    private record PendingProof(long probeTimestamp, LogPoint committed, long receivedAtMs) {}
 
     private final Environment environment;
     private final EventLoop loop;
@@ -44,12 +45,13 @@ final class FreshnessProver {
     private final ReadHost host;
     private final ChangeStream changes;
     private final Runnable onProgress;
-    private final ProvenTime provenTime = new ProvenTime();
-    private final long[] probeNanosById = new long[REMEMBERED_PROBE_COUNT];
+    private final ProvenTime provenTime;
+    private final HiddenPauseClock clock;
+    private final long[] probeTimestampsById = new long[REMEMBERED_PROBE_COUNT];
     private final ArrayDeque<PendingProof> pendingProofs = new ArrayDeque<>();
     private final long firstProbeId;
     private long nextProbeId;
-    private long lastProbeNanos;
+    private long lastProbeTimestamp;
     private long lastReadAtMs;
     private final CoalescingTimer demandTimer;
     private OptionalLong unansweredSinceMs = OptionalLong.empty();
@@ -62,7 +64,10 @@ final class FreshnessProver {
             StateView state,
             ReadHost host,
             ChangeStream changes,
+            HiddenPauseClock clock,
             Runnable onProgress) {
+        this.clock = clock;
+        provenTime = new ProvenTime(clock);
         this.environment = environment;
         this.loop = environment.loop();
         demandTimer = new CoalescingTimer(loop::schedule);
@@ -73,7 +78,7 @@ final class FreshnessProver {
         this.onProgress = onProgress;
         this.firstProbeId = environment.createRandomId();
         this.nextProbeId = firstProbeId;
-        this.lastProbeNanos = loop.nanoTime() - TimeUnit.MILLISECONDS.toNanos(IDLE_INTERVAL_MS);
+        this.lastProbeTimestamp = clock.readTimestamp() - TimeUnit.MILLISECONDS.toNanos(IDLE_INTERVAL_MS);
         this.lastReadAtMs = loop.monotonicMillis() - IDLE_AFTER_MS;
     }
 
@@ -117,20 +122,21 @@ final class FreshnessProver {
 
     /** Ensures that a probe begins at or after {@code requiredNanos}. All callers share one probe per interval. */
     void requestProbe(long requiredNanos) {
-        if (demandTimer.isScheduled() || (nextProbeId != firstProbeId && lastProbeNanos - requiredNanos >= 0)) {
+        if (demandTimer.isScheduled()
+                || (nextProbeId != firstProbeId && clock.toMonotonicNanos(lastProbeTimestamp) - requiredNanos >= 0)) {
             return;
         }
         demandTimer.schedule(Math.max(0, DEMAND_INTERVAL_MS - getMsSinceLastProbe()), this::sendProbe);
     }
 
     private long getMsSinceLastProbe() {
-        return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - lastProbeNanos);
+        return TimeUnit.NANOSECONDS.toMillis(clock.readTimestamp() - lastProbeTimestamp);
     }
 
     private void sendProbe() {
-        lastProbeNanos = loop.nanoTime();
+        lastProbeTimestamp = clock.readTimestamp();
         long probeId = nextProbeId++;
-        probeNanosById[Math.floorMod(probeId, REMEMBERED_PROBE_COUNT)] = lastProbeNanos;
+        probeTimestampsById[Math.floorMod(probeId, REMEMBERED_PROBE_COUNT)] = lastProbeTimestamp;
         if (unansweredSinceMs.isEmpty()) {
             unansweredSinceMs = OptionalLong.of(loop.monotonicMillis());
         }
@@ -151,11 +157,11 @@ final class FreshnessProver {
 
     private void confirmEpoch(Runnable onConfirmed) {
 
-        long startNanos = loop.nanoTime();
+        long startTimestamp = clock.readTimestamp();
         host.confirmEpoch(() -> {
             unconfirmedProbeCount = 0;
             unansweredSinceMs = OptionalLong.empty();
-            provenTime.advance(startNanos);
+            provenTime.advance(startTimestamp);
             onConfirmed.run();
             onProgress.run();
         });
@@ -181,13 +187,14 @@ final class FreshnessProver {
             return;
         }
         unansweredSinceMs = OptionalLong.empty();
-        long probeNanos = probeNanosById[Math.floorMod(probeId, REMEMBERED_PROBE_COUNT)];
+        long probeTimestamp = probeTimestampsById[Math.floorMod(probeId, REMEMBERED_PROBE_COUNT)];
         PendingProof newest = pendingProofs.peekLast();
-        if (newest == null || probeNanos - newest.probeNanos() > 0) {
-            pendingProofs.addLast(new PendingProof(probeNanos, reply.getCommitted(), loop.monotonicMillis()));
+        if (newest == null || probeTimestamp - newest.probeTimestamp() > 0) {
+            pendingProofs.addLast(new PendingProof(probeTimestamp, reply.getCommitted(), loop.monotonicMillis()));
             thinPendingProofs();
         }
-        if (reply.hasChanges() && changes.getFilter().addPage(reply.getChanges(), reply.getCommitted(), probeNanos)) {
+        if (reply.hasChanges()
+                && changes.getFilter().addPage(reply.getChanges(), reply.getCommitted(), probeTimestamp)) {
             requestProbe(loop.nanoTime());
         }
         completeProofs();
@@ -215,7 +222,7 @@ final class FreshnessProver {
                 case TokenCheck.NotReached _ -> {
                     return;
                 }
-                case TokenCheck.Reached _ -> provenTime.advance(proof.probeNanos());
+                case TokenCheck.Reached _ -> provenTime.advance(proof.probeTimestamp());
                 case TokenCheck.Lost _, TokenCheck.Invalid _ -> {}
             }
             pendingProofs.removeFirst();

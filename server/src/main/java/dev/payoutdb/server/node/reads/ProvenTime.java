@@ -1,25 +1,33 @@
 package dev.payoutdb.server.node.reads;
 
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
-/** The latest time, on this node's monotonic clock, before which every commit is known to be reflected. */
+/** The latest time before which every commit is known to be reflected. It ages on both of this node's clocks. */
 final class ProvenTime {
+    private final HiddenPauseClock clock;
     private boolean known;
-    private long nanos;
+    private long timestamp;
+
+    ProvenTime(HiddenPauseClock clock) {
+        this.clock = clock;
+    }
 
     boolean isKnown() {
         return known;
     }
 
+    /** {@code requiredNanos} is a monotonic time. */
     boolean covers(long requiredNanos) {
-        return known && nanos - requiredNanos >= 0;
+        return known && clock.toMonotonicNanos(timestamp) - requiredNanos >= 0;
     }
 
-    void advance(long provenNanos) {
-        if (!covers(provenNanos)) {
+    /** {@code provenTimestamp} is from {@link HiddenPauseClock#readTimestamp}. */
+    void advance(long provenTimestamp) {
+        if (!known || provenTimestamp - timestamp > 0) {
             known = true;
-            nanos = provenNanos;
+            timestamp = provenTimestamp;
         }
     }
 
@@ -29,6 +37,8 @@ final class ProvenTime {
 
     /** Returns the time from the proven time to {@code nowNanos}, rounded up to {@code unit}. */
     OptionalLong getStaleness(long nowNanos, TimeUnit unit) {
-        return known ? OptionalLong.of(Math.ceilDiv(nowNanos - nanos, unit.toNanos(1))) : OptionalLong.empty();
+        return known
+                ? OptionalLong.of(Math.ceilDiv(nowNanos - clock.toMonotonicNanos(timestamp), unit.toNanos(1)))
+                : OptionalLong.empty();
     }
 }

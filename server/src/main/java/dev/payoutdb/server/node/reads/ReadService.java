@@ -7,6 +7,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.StateView;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
@@ -15,14 +16,16 @@ public final class ReadService implements StateListener {
     private final EventLoop loop;
     private final StateView state;
     private final ChangeStream changes;
+    private final HiddenPauseClock clock;
     private final FreshnessProver prover;
     private final ReadScheduler scheduler;
 
     public ReadService(Environment environment, int shard, StateView state, ReadHost host) {
         this.loop = environment.loop();
         this.state = state;
-        this.changes = new ChangeStream(environment, state, host);
-        this.prover = new FreshnessProver(environment, shard, state, host, changes, this::wakeReads);
+        this.clock = new HiddenPauseClock(loop);
+        this.changes = new ChangeStream(environment, state, host, clock);
+        this.prover = new FreshnessProver(environment, shard, state, host, changes, clock, this::wakeReads);
         this.scheduler = new ReadScheduler(
                 environment,
                 host,
@@ -40,6 +43,8 @@ public final class ReadService implements StateListener {
     public void receive(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
             case READ_REQUEST -> {
+                // Every proof must have aged before a read is compared with it.
+                clock.pollHiddenNanos(loop.nanoTime());
                 prover.recordRead();
                 scheduler.receiveRequest(peer, envelope.getRequestId(), envelope.getReadRequest());
             }

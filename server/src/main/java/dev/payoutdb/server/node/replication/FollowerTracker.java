@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.replication;
 
 import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.CopyConfirmation;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.Fetch;
@@ -144,16 +145,28 @@ public final class FollowerTracker {
                 && context.getMonotonicMs() - target.observedAtMs() > MAX_TIME_BEHIND_PEER_MS;
     }
 
-    private void sendAnnouncement(String follower) {
+    /** Tells {@code follower} that this node was still the primary after it had received {@code report}. */
+    public void confirmCopy(String follower, FollowerReport report) {
+        CopyConfirmation.Builder confirmation = CopyConfirmation.newBuilder()
+                .setIncarnation(report.getIncarnation())
+                .setDurable(report.getDurable());
         context.send(
                 follower,
                 context.createMessage()
-                        .setPrimaryAnnouncement(PrimaryAnnouncement.newBuilder()
-                                .setEpoch(leadership.getEpoch())
-                                .setStandby(getStandby())
-                                .setHealth(createHealth())
-                                .setCompletedHeartbeat(completedHeartbeat.getAsLong())
-                                .setWitnessGroup(leadership.shardRecord().getWitnessGroup())));
+                        .setPrimaryAnnouncement(createAnnouncement().setCopyConfirmation(confirmation)));
+    }
+
+    private void sendAnnouncement(String follower) {
+        context.send(follower, context.createMessage().setPrimaryAnnouncement(createAnnouncement()));
+    }
+
+    private PrimaryAnnouncement.Builder createAnnouncement() {
+        return PrimaryAnnouncement.newBuilder()
+                .setEpoch(leadership.getEpoch())
+                .setStandby(getStandby())
+                .setHealth(createHealth())
+                .setCompletedHeartbeat(completedHeartbeat.getAsLong())
+                .setWitnessGroup(leadership.shardRecord().getWitnessGroup());
     }
 
     private PrimaryHealth createHealth() {

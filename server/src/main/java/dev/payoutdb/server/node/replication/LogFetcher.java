@@ -50,6 +50,11 @@ public final class LogFetcher {
 
     private int maxBytes;
 
+    /** The primary's last replies have delivered the range {@code (deliveredAfterPosition, deliveredEndPosition]} without a gap. */
+    private long deliveredAfterPosition;
+
+    private long deliveredEndPosition;
+
     public LogFetcher(
             ShardContext context,
             Scope scope,
@@ -138,15 +143,22 @@ public final class LogFetcher {
     }
 
     /**
-     * Counts the records up to the end of {@code reply} as delivered. After a wrong suspicion, this node has copied some of them
-     * from a witness. Replication has then reached them, and need not carry them a second time.
+     * Counts the chunks of {@code reply} as received, unless copied ones precede them. The reply does not prove that its sender
+     * was unsealed after that copy, so those wait for a confirmation.
      */
     private void advanceReplayPoint(FetchReply reply) {
-        if (reply.getResult() == FetchReply.Result.CHUNKS) {
-            long endPosition = reply.getChunksCount() == 0
-                    ? reply.getPrevious().getPosition()
-                    : Protos.getLastPosition(reply.getChunksList().getLast());
-            context.getReplayPoint().advanceTo(Math.min(endPosition, reply.getCommittedPosition()));
+        if (reply.getResult() != FetchReply.Result.CHUNKS) {
+            return;
+        }
+        long previousPosition = reply.getPrevious().getPosition();
+        if (previousPosition != deliveredEndPosition) {
+            deliveredAfterPosition = previousPosition;
+        }
+        deliveredEndPosition = reply.getChunksCount() == 0
+                ? previousPosition
+                : Protos.getLastPosition(reply.getChunksList().getLast());
+        if (deliveredAfterPosition <= context.getReplayPoint().getPosition()) {
+            context.getReplayPoint().advanceTo(deliveredEndPosition);
         }
     }
 

@@ -40,7 +40,7 @@ public record ShardContext(
     }
 
     public ReplayPoint getReplayPoint() {
-        return new ReplayPoint(getLog());
+        return new ReplayPoint(getLog(), getState());
     }
 
     public ShardState getState() {

@@ -9,9 +9,11 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.gateway.ManualLoop;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
+import dev.payoutdb.server.protocol.HiddenPauseClock;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -24,7 +26,8 @@ class ChangeFilterTest {
             .setAccountId("account")
             .build();
 
-    private final ChangeFilter filter = new ChangeFilter(new AppliedPositionState());
+    private final ChangeFilter filter =
+            new ChangeFilter(new AppliedPositionState(), new HiddenPauseClock(new ManualLoop()));
     private long appliedPosition = 1;
 
     @Test

@@ -4,6 +4,7 @@ import static dev.payoutdb.server.router.api.http.JsonValues.writeArray;
 import static dev.payoutdb.server.router.api.http.JsonValues.writeOptionalNumber;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PeerHealth;
@@ -151,6 +152,9 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         writeOptionalNumber(json, "unresolved_count", known, status.getUnresolvedCount());
         writeOptionalNumber(json, "late_receipt_count", known, status.getLateReceiptCount());
         json.writeObjectField("outbox_paused", known ? status.getOutboxPaused() : null);
+        json.writeStringField(
+                "write_blocker",
+                status.getWriteBlocker() == Blocker.NO_BLOCKER ? null : JsonValues.getLabel(status.getWriteBlocker()));
         writeOptionalNumber(json, "pause_version", known, status.getPauseVersion());
         writeOptionalNumber(json, "pause_age_ms", known, status.getPauseAgeMs());
         writePlacement(json, status);
