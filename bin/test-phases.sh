@@ -8,7 +8,7 @@ processor_count=$(nproc)
 readonly PROCESSORS_PER_CLUSTER=3
 readonly GIB_PER_CLUSTER=6
 # These cluster tests take longest, so they start first.
-readonly FIRST_CLUSTER_TESTS='HttpApiIT|HealthIT|ChaosIT|DocumentationIT|BackupIT|StoreFaultIT|FailoverIT|LargePayoutIT'
+readonly FIRST_CLUSTER_TESTS='DocumentationIT|ClusterCommandsIT|IncidentIT|HttpApiIT|HealthIT|ChaosIT|StoreFaultIT|FailoverIT'
 # These have the smallest timing margins, so they run when no other cluster is left to start.
 readonly LAST_CLUSTER_TESTS='FalseFailoverIT'
 readonly PARALLEL_EXECUTION=(
@@ -29,8 +29,12 @@ run_logged_maven() {
 
 # Prints the concrete test classes of the module $1 whose names end with $2.
 list_test_classes() {
-  (cd "$1/src/test/java" && find . -name "*$2.java" -exec grep -LE '^(public )?abstract class' {} +) |
-    sed -e 's#^\./##' -e 's#\.java$##' -e 's#/#.#g' | LC_ALL=C sort
+  local file class
+  find "$1/src/test/java" -name "*$2.java" | LC_ALL=C sort | while IFS= read -r file; do
+    class=${file#"$1/src/test/java/"}
+    class=${class%.java}
+    grep -qE '^(public )?abstract class' "$file" || echo "${class//\//.}"
+  done
 }
 
 get_test_class_path() {
@@ -50,7 +54,7 @@ run_junit() {
   class_path+=:$(<test-support/target/test-class-path)
   (cd "$module" && exec "$JAVA_HOME/bin/java" -ea --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     "${jvm_options[@]}" -cp "$class_path" org.junit.platform.console.ConsoleLauncher execute --disable-banner \
-    --disable-ansi-colors --details=summary --fail-if-no-tests --reports-dir "$job_directory" "${@:2}") \
+    --disable-ansi-colors --details=testfeed --fail-if-no-tests --reports-dir "$job_directory" "${@:2}") \
     </dev/null &>"$job_directory/output.log" || status=$?
   if ((status != 0)); then
     # The summary shows the failures that are in a report.
@@ -58,6 +62,18 @@ run_junit() {
     echo "JUnit exited with $status. See $job_directory/output.log"
     return 1
   fi
+}
+
+# Fails unless each test class of the modules $3... whose name ends with $2 is in a report of the phase $1.
+check_reported_classes() {
+  local module class reported status=0
+  reported=$(grep -rhoE --include 'TEST-*.xml' ' classname="[^"$]+' "$output_directory/$1" | cut -d '"' -f 2 | sort -u)
+  for module in "${@:3}"; do
+    for class in $(list_test_classes "$module" "$2"); do
+      grep -qxF "$class" <<<"$reported" || { echo "$class did not run." && status=1; }
+    done
+  done
+  return $status
 }
 
 run_build_phase() {
@@ -74,11 +90,11 @@ run_lint_phase() {
 
 # Runs each *Test class outside the simulation in a JVM of its own. They use real threads, sockets and timeouts.
 run_unit_phase() {
-  local max_job_count=$((($(nproc) * 3 + 3) / 4)) job_count=0 test_directory module class
-  for test_directory in {testbed,cli,server}/src/test/java */src/test/java; do
-    module=${test_directory%%/*}
-    [[ $module != simulation && ! -d $output_directory/unit/$module ]] || continue
-    mkdir -p "$output_directory/unit/$module"
+  local max_job_count=$((($(nproc) * 3 + 3) / 4)) job_count=0 modules module class
+  # The modules with the slowest classes come first.
+  mapfile -t modules < <(printf '%s\n' {testbed,cli,server}/src/test/java */src/test/java |
+    awk -F / '$1 != "simulation" && !seen[$1]++ { print $1 }')
+  for module in "${modules[@]}"; do
     for class in $(list_test_classes "$module" Test); do
       ((++job_count <= max_job_count)) || wait -n
       { run_junit "unit/$module/$class" "$module" "$(get_test_class_path "$module")" -Xmx4g -- --select-class "$class" ||
@@ -86,7 +102,7 @@ run_unit_phase() {
     done
   done
   wait
-  [[ ! -e $output_directory/unit/failed ]]
+  check_reported_classes unit Test "${modules[@]}" && [[ ! -e $output_directory/unit/failed ]]
 }
 
 # One JVM runs all tests, so that the code is compiled once. It may start on a part of the processors and get the rest later.
@@ -95,7 +111,8 @@ run_simulation_phase() {
   mapfile -t selectors < <(list_test_classes simulation Test | sed 's/^/--select-class=/')
   run_junit simulation simulation "$(get_test_class_path simulation)" \
     -Xmx8g -XX:+UseParallelGC -XX:ActiveProcessorCount="$processor_count" -- "${PARALLEL_EXECUTION[@]}" \
-    --config junit.jupiter.execution.parallel.config.fixed.parallelism="$processor_count" "${selectors[@]}"
+    --config junit.jupiter.execution.parallel.config.fixed.parallelism="$processor_count" "${selectors[@]}" &&
+    check_reported_classes simulation Test simulation
 }
 
 run_product_jvm() {
@@ -127,14 +144,15 @@ run_cluster_phase() {
   memory_gib=$(awk '/^MemTotal/ { print int($2 / 1048576) }' /proc/meminfo)
   ((cluster_count <= memory_gib / GIB_PER_CLUSTER)) || cluster_count=$((memory_gib / GIB_PER_CLUSTER))
   ((cluster_count >= 1)) || cluster_count=1
-  classes=$(list_test_classes cli IT && list_test_classes testbed IT)
+  classes=$(list_test_classes cli IT; list_test_classes testbed IT)
   mapfile -t selectors < <(
     awk -v first="[.]($FIRST_CLUSTER_TESTS)$" -v last="[.]($LAST_CLUSTER_TESTS)$" \
       '{ print ($0 ~ first ? 0 : $0 ~ last ? 2 : 1), "--select-class=" $0 }' <<<"$classes" | sort -sn -k 1,1 | cut -d ' ' -f 2
   )
   run_junit cluster cli "$root_directory/cli/target/lib/*:$(get_test_class_path cli):$(get_test_class_path testbed)" \
     -Xmx8g -XX:+UseCompactObjectHeaders -XX:SharedArchiveFile="$class_archive" -- "${PARALLEL_EXECUTION[@]}" \
-    --config junit.jupiter.execution.parallel.config.fixed.parallelism="$cluster_count" "${selectors[@]}"
+    --config junit.jupiter.execution.parallel.config.fixed.parallelism="$cluster_count" "${selectors[@]}" &&
+    check_reported_classes cluster IT cli testbed
 }
 
 run_maven_phase() {
