@@ -61,7 +61,7 @@ public final class ComparisonCommand implements Callable<Integer> {
     List<Integer> warmUpSeconds = List.of(60);
 
     @Option(names = "--duration", description = "Measured seconds of each workload.")
-    int durationSeconds = 30;
+    int durationSeconds = 60;
 
     @Option(names = "--accounts", description = "Accounts, each of which first gets one payout.")
     int accountCount = 750_000;

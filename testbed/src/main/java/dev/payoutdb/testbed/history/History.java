@@ -34,7 +34,7 @@ public final class History {
     /** The limit for each run. What {@link #resumeRun} keeps of earlier runs does not count. */
     public static final int MAX_OBSERVATIONS = 2_000_000;
 
-    private static final int FILE_VERSION = 1;
+    private static final int FILE_VERSION = 2;
 
     private final KeySpace keySpace;
     private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());

@@ -1,6 +1,5 @@
 package dev.payoutdb.testbed.history;
 
-import com.google.common.primitives.Longs;
 import dev.payoutdb.testbed.history.ApiModel.Content;
 import dev.payoutdb.testbed.history.ApiModel.Destination;
 import dev.payoutdb.testbed.history.ApiModel.Request;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * Derives a payout's key and content from its index, so that a history need not store them.
@@ -17,6 +17,12 @@ import java.util.TreeMap;
  * @param hasLargePayouts whether metadata brings each payout close to the maximum size
  */
 public record KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
+    /** The last 62 bits of a key hold its ID, times an odd number. That product can be inverted. */
+    private static final long ID_MASK = (1L << 62) - 1;
+
+    private static final long ID_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final long ID_MULTIPLIER_INVERSE = 0xF1DE83E19937733DL;
+
     private static final int METADATA_ENTRY_COUNT = 16;
     private static final int METADATA_RANDOM_BYTES = 369;
     private static final List<String> CURRENCIES = List.of("USD", "USD", "USD", "USD", "USD", "USD", "EUR", "JPY");
@@ -29,22 +35,36 @@ public record KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
         return "w" + account;
     }
 
+    /** Returns a version 4 UUID, so that consecutive payouts are as far apart in a sorted store as those of real clients. */
     public String formatKey(int index) {
-        return "run" + seed + "-" + (idOffset + index);
+        long id = idOffset + index;
+        long randomBits = new SplittableRandom(~(getSeedBits() + id)).nextLong();
+        long encodedId = ((id ^ getSeedBits()) * ID_MULTIPLIER) & ID_MASK;
+        return new UUID((randomBits & ~0xF000L) | 0x4000L, encodedId | Long.MIN_VALUE).toString();
+    }
+
+    private long getSeedBits() {
+        return seed * 0x2545F4914F6CDD1DL;
     }
 
     /** Returns the index of {@code key}, or -1 if it is not in this key space. */
     public int parseIndex(String key) {
-        Long id = Longs.tryParse(key.substring(key.lastIndexOf('-') + 1));
-        if (id == null || id < idOffset || id - idOffset > Integer.MAX_VALUE) {
+        long encodedId;
+        try {
+            encodedId = UUID.fromString(key).getLeastSignificantBits();
+        } catch (IllegalArgumentException _) {
             return -1;
         }
-        int index = (int) (id - idOffset);
-        return formatKey(index).equals(key) ? index : -1;
+        long index = (((encodedId * ID_MULTIPLIER_INVERSE) ^ getSeedBits()) & ID_MASK) - idOffset;
+        return index >= 0
+                        && index <= Integer.MAX_VALUE
+                        && formatKey((int) index).equals(key)
+                ? (int) index
+                : -1;
     }
 
     public Request createRequest(int index, int account) {
-        SplittableRandom random = new SplittableRandom(seed * 0x2545F4914F6CDD1DL + idOffset + index);
+        SplittableRandom random = new SplittableRandom(getSeedBits() + idOffset + index);
         return new Request(
                 formatKey(index),
                 formatAccountId(account),
