@@ -2335,7 +2335,7 @@ components:
       properties:
         shard: {type: integer}
         sequence: {$ref: '#/components/schemas/Count', description: Counts the shard's findings from 1.}
-        kind: {type: string, enum: [unknown_key, never_sent, invalid]}
+        kind: {type: string, enum: [unknown_key, never_sent, invalid, missing]}
         idempotency_key: {type: [string, 'null'], description: Null if it is unreadable.}
         receipt_id: {type: [string, 'null']}
         result: {type: [string, 'null'], enum: [paid, declined, returned, null]}

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation;
 
+import dev.payoutdb.simulation.audit.BankLogAudit;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import dev.payoutdb.core.topology.ProcessKind;
@@ -166,6 +167,11 @@ public final class Simulation {
                 && cluster.getShards().stream()
                         .allMatch(shard -> findForcedLedger(shard).isEmpty())) {
             WholeRecordAudit.verifyEntriesRecovered(listings, clients.getWrites());
+        }
+        BankLogAudit bankLog = new BankLogAudit(cluster, audit);
+        bankLog.verifyNoFalseAlarm();
+        if (mode == Mode.STANDARD && random.drawChance(0.2)) {
+            bankLog.verifyFaultsAreReported(random.drawElement(cluster.getShards()));
         }
     }
 

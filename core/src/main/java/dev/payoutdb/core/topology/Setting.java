@@ -100,6 +100,8 @@ public enum Setting {
     ASSUME_UNUSED_BANK(0, 0, 1),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
+    /** How long each receipt is looked up again, to find one that the provider has changed or deleted. 0 turns that off. */
+    RETURN_PERIOD_MS(14L * 86_400_000, 0, 366L * 86_400_000),
     /**
      * The provider's contractual bound on a request's lifetime plus its receipt's delay, or 0 for none. With a bound,
      * an empty lookup after it returns an uncertain payout to the outbox without an operator. It is off because a

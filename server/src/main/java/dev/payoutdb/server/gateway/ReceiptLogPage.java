@@ -118,6 +118,13 @@ final class ReceiptLogPage {
                 : OptionalInt.empty();
     }
 
+    /** Returns whether the last entry before {@code cursor} should be in this page, and is not at its offset. */
+    boolean hasMovedEntries(ReceiptLogCursor cursor) {
+        return cursor.getProviderCursor().equals(start.getProviderCursor())
+                && cursor.getOffset() > cursor.getProviderOffset()
+                && !isPrecededBy(cursor.getOffset() - cursor.getProviderOffset(), cursor.getLastReceiptId());
+    }
+
     /** Returns whether the page has an entry with the ID and the key of {@code expected}. */
     boolean containsReceipt(Receipt expected) {
         int receiptIdHash = expected.getReceiptId().hashCode();

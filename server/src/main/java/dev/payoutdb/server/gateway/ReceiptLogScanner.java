@@ -1,5 +1,7 @@
 package dev.payoutdb.server.gateway;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
@@ -34,8 +36,9 @@ import org.slf4j.LoggerFactory;
  * that all shards start theirs together.
  *
  * <p>The last page serves only periodic reads, and those that arrived before it was requested. So the end of any other
- * scan proves that the log had no more receipts when its last read arrived. A scan with an ID also ends at the receipt
- * of a request that was sent after its first read, because other shards can lengthen the log faster than it is read.
+ * scan proves that the log had no more receipts when its last read arrived. Once a shard has proven the log's order, a
+ * scan with an ID also ends at the receipt of a request that was sent after its first read, because other shards can
+ * lengthen the log faster than it is read.
  */
 final class ReceiptLogScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptLogScanner.class);
@@ -73,6 +76,7 @@ final class ReceiptLogScanner {
     private final BatchSender sender;
     private final Map<Integer, IdentifiedScan> scansByShard = new TreeMap<>();
     private final Map<Integer, Long> restartTimesMsByShard = new TreeMap<>();
+    private final Set<Integer> shardsWithProvenOrder = new TreeSet<>();
     private final List<WaitingRead> waitingReads = new ArrayList<>();
     /** Newest first. */
     private final Deque<CachedPage> cachedPages = new ArrayDeque<>();
@@ -94,6 +98,11 @@ final class ReceiptLogScanner {
 
     void enqueue(int shard, ReceiptRead read, long nowMs, Consumer<ReceiptPage> onPage) {
         readCount++;
+        if (read.getScan().getIsOrderProven()) {
+            shardsWithProvenOrder.add(shard);
+        } else if (read.getScan().getIncludeClaimedKeys()) {
+            shardsWithProvenOrder.remove(shard);
+        }
         recordScan(shard, read.getScan().getScanId(), nowMs);
         IdentifiedScan scan = read.getScan().getScanId() == 0 ? null : scansByShard.get(shard);
         ReceiptLogCursor cursor = Protos.parse(ReceiptLogCursor.parser(), read.getCursor());
@@ -127,6 +136,7 @@ final class ReceiptLogScanner {
     private boolean hasEndReceipt(ReceiptLogPage page, WaitingRead waiting) {
         IdentifiedScan scan = scansByShard.get(waiting.shard());
         return scan != null
+                && !shardsWithProvenOrder.isEmpty()
                 && scan.scanId() == waiting.read().getScan().getScanId()
                 && scan.endReceipt().filter(page::containsReceipt).isPresent();
     }
@@ -272,6 +282,7 @@ final class ReceiptLogScanner {
         long maxBytes = environment.getSetting(Setting.PAGE_BYTES);
         ReceiptLogCursor cursor = waiting.cursor();
         Optional<ReceiptLogPage> nextPage = findPage(waiting, cursor);
+        reply.setHasMovedEntries(nextPage.orElseThrow().hasMovedEntries(cursor));
         boolean isEnd = false;
         boolean isLastPage = false;
         // The count ends the loop if a provider's cursors form a cycle.

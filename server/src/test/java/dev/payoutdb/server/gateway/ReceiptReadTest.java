@@ -214,9 +214,17 @@ class ReceiptReadTest {
     }
 
     @Test
-    void scanEndsAlthoughTheLogGrowsFasterThanItIsRead() {
+    void scanOfUnprovenOrderEndsOnlyAtTheLastPage() {
         PagedRead scan = startScanBesideSubmissions(
                 SCAN.toBuilder().setScan(ReceiptScan.newBuilder().setScanId(1)).build(), 500_000);
+        fixture.loop.advance(120_000);
+        assertThat(scan.complete).isFalse();
+    }
+
+    @Test
+    void scanEndsAlthoughTheLogGrowsFasterThanItIsRead() {
+        PagedRead scan = startScanBesideSubmissions(
+                SCAN.toBuilder().setScan(ReceiptScan.newBuilder().setScanId(1).setIsOrderProven(true)).build(), 500_000);
         fixture.loop.advance(120_000);
         assertThat(scan.complete).isTrue();
         assertThat(bank.logReadCount * bank.logPageSize).isBetween(10_000, bank.receipts.size() / 2);

@@ -41,12 +41,16 @@ public final class FinalAudit {
     /** Verifies that every shard accepts a new payout, and that the bank receives it. */
     public void verifyShardsPay() {
         long deadlineMs = getNowMs() + RECOVERY_TIMEOUT_MS;
-        for (int shard : cluster.getShards()) {
-            String key;
-            do {
-                key = writeProbe(shard, deadlineMs);
-            } while (!awaitReceipt(key, deadlineMs));
-        }
+        cluster.getShards().forEach(shard -> payProbe(shard, deadlineMs));
+    }
+
+    /** Returns the key of a new payout of {@code shard}, at the moment when the bank receives it. */
+    String payProbe(int shard, long deadlineMs) {
+        String key;
+        do {
+            key = writeProbe(shard, deadlineMs);
+        } while (!awaitReceipt(key, deadlineMs));
+        return key;
     }
 
     private String writeProbe(int shard, long deadlineMs) {

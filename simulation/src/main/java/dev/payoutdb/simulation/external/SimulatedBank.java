@@ -45,6 +45,8 @@ public final class SimulatedBank {
     private final Set<String> foreignKeys = new HashSet<>();
     private final Map<String, Long> hiddenUntilMsByKey = new HashMap<>();
     private final Set<String> keysWithVisibleReturns = new HashSet<>();
+    private final Set<String> unloggedKeys = new HashSet<>();
+    private final Map<String, UnaryOperator<Receipt>> entryChangesByKey = new HashMap<>();
     private final Set<String> lostKeys = new HashSet<>();
     private final Set<String> invalidReceiptKeys = new HashSet<>();
     private final Set<String> unreadableKeys = new HashSet<>();
@@ -73,6 +75,7 @@ public final class SimulatedBank {
     private boolean rewritesNames;
     private int inFlightRequestCount;
     private boolean cursorsExpired;
+    private boolean listsNewestFirst;
     private BankProvider.@Nullable ReadResult lookupOverride;
     private @Nullable HeldRefusal nextHeldRefusal;
 
@@ -123,6 +126,23 @@ public final class SimulatedBank {
     public void hideReceiptsExceptReturns(String idempotencyKey, long durationMs) {
         hideReceipts(idempotencyKey, durationMs);
         keysWithVisibleReturns.add(idempotencyKey);
+    }
+
+    /** Never lists the entries of {@code idempotencyKey} in the log. Replies and lookups have them. */
+    public void omitFromLog(String idempotencyKey) {
+        world.trace().recordEvent("fault.unlogged-receipt", idempotencyKey);
+        unloggedKeys.add(idempotencyKey);
+    }
+
+    /** Applies {@code change} to the entries of {@code idempotencyKey} in lookups and in the log, and appends nothing. */
+    public void changeEntries(String idempotencyKey, UnaryOperator<Receipt> change) {
+        world.trace().recordEvent("fault.changed-entry", idempotencyKey);
+        entryChangesByKey.put(idempotencyKey, change);
+    }
+
+    /** Makes the log begin with its newest entry, and each cursor lead to older ones. */
+    public void listNewestFirst() {
+        listsNewestFirst = true;
     }
 
     /** Rejects every cursor until the log is read from its start. */
@@ -435,19 +455,30 @@ public final class SimulatedBank {
             world.trace().countPath("bank.cursor-rejected");
             return BankProvider.ReadResult.Failed.CURSOR_REJECTED;
         }
-        int index = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
+        int index = cursor.isEmpty() ? findFirstIndex() : Integer.parseInt(cursor);
         List<Receipt> receipts = new ArrayList<>();
         while (receipts.size() < pageSize && isVisibleAt(index)) {
-            Arrival arrival = arrivals.get(index++);
-            if (!isHidden(arrival)) {
+            Arrival arrival = arrivals.get(index);
+            index += listsNewestFirst ? -1 : 1;
+            if (!isHidden(arrival) && !unloggedKeys.contains(arrival.receipt().getIdempotencyKey())) {
                 receipts.add(readReceipt(arrival));
             }
         }
         return new BankProvider.ReadResult.Page(receipts, isVisibleAt(index) ? Integer.toString(index) : "");
     }
 
+    private int findFirstIndex() {
+        int index = listsNewestFirst ? arrivals.size() - 1 : 0;
+        while (index > 0 && !isVisibleAt(index)) {
+            index--;
+        }
+        return index;
+    }
+
     private Receipt readReceipt(Arrival arrival) {
-        Receipt receipt = arrival.receipt();
+        Receipt receipt = entryChangesByKey
+                .getOrDefault(arrival.receipt().getIdempotencyKey(), UnaryOperator.identity())
+                .apply(arrival.receipt());
         return isReceiptInvalid(receipt.getIdempotencyKey())
                 ? BankProvider.createInvalidReceipt(
                                 isKeyUnreadable(receipt.getIdempotencyKey()) ? "" : receipt.getIdempotencyKey(),
@@ -501,7 +532,7 @@ public final class SimulatedBank {
     }
 
     private boolean isVisibleAt(int index) {
-        return index < arrivals.size() && isVisible(arrivals.get(index));
+        return index >= 0 && index < arrivals.size() && isVisible(arrivals.get(index));
     }
 
     private boolean isVisible(Arrival arrival) {

@@ -172,7 +172,10 @@ class UnexplainedReceiptTest extends Scenario {
     private void assertReadsOnlyNewPages(long seed, ClusterConfig config, long scansPerShard) {
         start(seed, config.setShardCount(3).setBankPageSize(2));
         awaitReceipts(writePayouts(20));
-        cluster.runFor(2 * INTERVAL_MS);
+        cluster.runFor(3 * INTERVAL_MS);
+        // Each shard proves the log's order by a receipt that follows its cursor.
+        cluster.getShards().forEach(shard -> write(createSession(), clients.createRequest(shard, shard)));
+        cluster.runFor(4 * INTERVAL_MS);
         long pageCountBefore = countPath("bank.log-page");
         cluster.getMachines().forEach(Machine::cutPower);
         awaitPromotionAfter(cluster::healAll);

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import java.util.function.Predicate;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.ReceiptNotice;
@@ -173,6 +174,7 @@ final class ReceiptLogFollower {
                 && !subscription.isAwaitedByPeer()
                 && startedAtMs < subscription.waitsSinceMs + ReceiptLag.getBoundMs(context, subscription.prematurePage);
         boolean isTailScan = isPreview || (isPeriodic && !scans.takeRescanPermit(provider));
+        boolean provesAbsence = !isTailScan && (!isPeriodic || scans.trustsStableCursor(provider));
         Consumer<Optional<ReceiptPage>> onFinished = lastPage -> {
             long nowMs = context.getMonotonicMs();
             subscription.running = false;
@@ -192,7 +194,7 @@ final class ReceiptLogFollower {
                 subscription.prematurePage = isPremature ? page : null;
                 subscription.reachedEndAtMs =
                         isPeriodic && scans.awaitsOtherShards(provider) ? subscription.reachedEndAtMs : nowMs;
-                if (!isTailScan) {
+                if (provesAbsence) {
                     commitLog.awaitAllApplied(
                             () -> subscription.coveredUntilMs = Math.max(subscription.coveredUntilMs, coveredUntilMs));
                     // A peer that needs a later scan repeats its request.
@@ -226,13 +228,26 @@ final class ReceiptLogFollower {
         if (notice.getCoverageProvider().isEmpty() || getCoveredUntilMs(notice.getCoverageProvider()) >= untilMs) {
             return true;
         }
-        for (String provider : state.getConfiguration().listSameBank(notice.getCoverageProvider())) {
-            Subscription subscription = subscriptions.get(provider);
-            if (subscription != null) {
+        requestScan(notice.getCoverageProvider(), untilMs, _ -> true);
+        return false;
+    }
+
+    /** Returns whether the state has the receipts that {@code provider} showed at the monotonic {@code untilMs}. Otherwise it soon will. */
+    boolean ensureCoverage(String provider, long untilMs) {
+        boolean isCovered = getCoveredUntilMs(provider) >= untilMs;
+        if (!isCovered && untilMs <= context.getMonotonicMs()) {
+            requestScan(provider, untilMs, id -> !scans.trustsStableCursor(id));
+        }
+        return isCovered;
+    }
+
+    private void requestScan(String provider, long untilMs, Predicate<String> needsScan) {
+        for (String id : state.getConfiguration().listSameBank(provider)) {
+            Subscription subscription = subscriptions.get(id);
+            if (subscription != null && needsScan.test(id)) {
                 subscription.requestedUntilMs = Math.max(subscription.requestedUntilMs, untilMs);
             }
         }
-        return false;
     }
 
     private void confirmAssumptions(List<Ledger> ledgers) {
@@ -250,7 +265,7 @@ final class ReceiptLogFollower {
     }
 
     /** Returns the monotonic time up to which the receipts of {@code provider} are applied to the state. */
-    long getCoveredUntilMs(String provider) {
+    private long getCoveredUntilMs(String provider) {
         return state.getConfiguration().listSameBank(provider).stream()
                 .map(subscriptions::get)
                 .mapToLong(subscription -> subscription == null ? Long.MIN_VALUE : subscription.coveredUntilMs)
@@ -264,7 +279,17 @@ final class ReceiptLogFollower {
 
     private void reportConditions(Conditions.Sink sink) {
         String subject = "shard " + context.shard();
-        long unexplainedCount = state.getUnexplainedReceipts().countUnaccepted();
+        long missingCount = state.getUnexplainedReceipts().countUnacceptedMissing();
+        if (missingCount > 0) {
+            sink.add(
+                    "receipts_missing",
+                    Severity.CRITICAL,
+                    subject,
+                    "The bank does not show receipts that it has issued (%d). It may not have paid them, or its log lags beyond the bound, or is not oldest first."
+                            .formatted(missingCount),
+                    "List them with 'payoutdb receipts list', and ask the bank. See 'Missing receipts' in docs/runbook.md.");
+        }
+        long unexplainedCount = state.getUnexplainedReceipts().countUnaccepted() - missingCount;
         if (unexplainedCount > 0) {
             sink.add(
                     "unexplained_receipts",

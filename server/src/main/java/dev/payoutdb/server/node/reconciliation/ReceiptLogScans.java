@@ -43,6 +43,14 @@ final class ReceiptLogScans {
 
     private static final int MAX_KEYLESS_FINGERPRINTS = 64;
 
+    private static final long RESUME_DELAY_MS = 1_000;
+
+    /** A scan of the whole log outlasts an outage of this length. A later one would have to begin again. */
+    private static final long RESUME_TIMEOUT_MS = 60_000;
+
+    /** What this primary knows about one provider's log, beside the committed progress. */
+    private record ProviderLog(StablePrefix prefix, LoggedReceiptCheck check, ReceiptRereader rereader) {}
+
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
@@ -53,7 +61,7 @@ final class ReceiptLogScans {
     private final ReceiptNotices notices;
     private final ShardState state;
     private final ShardMap shardMap;
-    private final Map<String, StablePrefix> stablePrefixes = new TreeMap<>();
+    private final Map<String, ProviderLog> logs = new TreeMap<>();
 
     /** The first position of the bank in force at the last scan, and the monotonic time of the first scan since. */
     private long termFirstPosition = -1;
@@ -86,9 +94,23 @@ final class ReceiptLogScans {
         shardMap = context.getTopology().getShardMap();
     }
 
-    /** Scans from the stable cursor. {@code onFinished} gets the last page, or nothing if the end was not reached. */
+    /**
+     * Scans from the stable cursor. A scan that is not periodic proves the absence of other receipts, so it reads the whole log
+     * unless {@link #trustsStableCursor}. {@code onFinished} gets the last page, or nothing if the end was not reached.
+     */
     void scanNewReceipts(String provider, boolean isPeriodic, Consumer<Optional<ReceiptPage>> onFinished) {
-        new Scan(provider, _ -> false, onFinished).start(getStableCursor(provider), isPeriodic);
+        new Scan(provider, _ -> false, onFinished)
+                .start(
+                        isPeriodic || trustsStableCursor(provider)
+                                ? getStableCursor(provider)
+                                : ReceiptLogCursor.getDefaultInstance(),
+                        isPeriodic);
+    }
+
+    /** Returns whether a scan from the stable cursor shows every new receipt: the order is proven, or it begins with the first page. */
+    boolean trustsStableCursor(String provider) {
+        return getLog(provider).check().isOrderProven()
+                || getStableCursor(provider).getProviderCursor().isEmpty();
     }
 
     /** A periodic scan from the last receipt read. It misses those that have appeared before that one, so it proves no absence. */
@@ -100,7 +122,7 @@ final class ReceiptLogScans {
     boolean takeRescanPermit(String provider) {
         ReceiptLogCursor stable = getStableCursor(provider);
         return !StablePrefix.mayFollow(getProgress(provider).getCursor(), stable)
-                || getStablePrefix(provider)
+                || getLog(provider).prefix()
                         .takeRescanPermit(stable, context.getMonotonicMs(), context.getWallClockMs());
     }
 
@@ -113,8 +135,14 @@ final class ReceiptLogScans {
         return progress.hasStableCursor() ? progress.getStableCursor() : progress.getCursor();
     }
 
-    private StablePrefix getStablePrefix(String provider) {
-        return stablePrefixes.computeIfAbsent(provider, _ -> new StablePrefix());
+    private ProviderLog getLog(String provider) {
+        return logs.computeIfAbsent(provider, _ -> {
+            StoredReceipts receipts = new StoredReceipts(context, scope, commitLog, provider);
+            return new ProviderLog(
+                    new StablePrefix(),
+                    new LoggedReceiptCheck(context, scope, commitLog, reader, receipts, provider),
+                    new ReceiptRereader(context, reader, verifier, receipts, provider));
+        });
     }
 
     /** Returns whether the first read of {@code provider} waits only for the other shards to read its log. */
@@ -159,6 +187,7 @@ final class ReceiptLogScans {
 
     private final class Scan {
         private final String provider;
+        private final ProviderLog log;
         private final Predicate<ReceiptPage> isObsolete;
         private final Consumer<Optional<ReceiptPage>> onFinished;
         private Map<Integer, List<Receipt>> noticesByShard = new TreeMap<>();
@@ -172,6 +201,9 @@ final class ReceiptLogScans {
         private long termAgeMs;
 
         private long startedAtMs;
+        private long lastPageAtMs;
+        private ReceiptLogCursor startCursor = ReceiptLogCursor.getDefaultInstance();
+        private boolean isPeriodic;
         private ReceiptLogCursor stableCursor;
 
         /** Whether the scan began after {@link #stableCursor}, which it therefore cannot advance. */
@@ -189,12 +221,15 @@ final class ReceiptLogScans {
             this.isObsolete = isObsolete;
             this.provider = provider;
             this.onFinished = onFinished;
+            log = getLog(provider);
             stableCursor = getStableCursor(provider);
             keylessFingerprints.addAll(getProgress(provider).getKeylessFingerprintsList());
             keylessCount = getProgress(provider).getKeylessCount();
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
+            this.isPeriodic = isPeriodic;
+            startCursor = cursor;
             long observedAtMs = getTermObservedAtMs();
             startedAtMs = context.getMonotonicMs();
             termAgeMs = startedAtMs - observedAtMs;
@@ -204,16 +239,44 @@ final class ReceiptLogScans {
                     .setScan(ReceiptScan.newBuilder()
                             .setIncludeClaimedKeys(true)
                             .setPeriodic(isPeriodic)
+                            .setIsOrderProven(log.check().isOrderProven())
                             .setScanId(isPeriodic ? 0 : context.environment().createRandomId()))
                     .setIncludeBodies(true)
                     .setCursor(cursor.toByteString())
                     .build();
-            reader.scanProvider(
-                    provider,
-                    read,
-                    this::applyReceipts,
-                    this::completePage,
-                    isComplete -> onFinished.accept(isComplete ? Optional.of(lastPage) : Optional.empty()));
+            readPages(read);
+        }
+
+        private void readPages(ReceiptRead read) {
+            reader.scanProvider(provider, read, this::applyReceipts, this::completePage, isComplete -> {
+                if (isComplete) {
+                    checkStoredReceipts();
+                    onFinished.accept(Optional.of(lastPage));
+                } else if (mayResume()) {
+                    scope.schedule(
+                            RESUME_DELAY_MS,
+                            () -> readPages(read.toBuilder()
+                                    .setCursor(lastPage.getNextCursor())
+                                    .build()));
+                } else {
+                    onFinished.accept(Optional.empty());
+                }
+            });
+        }
+
+        private boolean mayResume() {
+            return !isPeriodic
+                    && startCursor.getProviderCursor().isEmpty()
+                    && !lastPage.getNextCursor().isEmpty()
+                    && context.getMonotonicMs() - lastPageAtMs < RESUME_TIMEOUT_MS;
+        }
+
+        private void checkStoredReceipts() {
+            if (isPeriodic && state.getLedgers().areAllSignedOff()) {
+                long lagBoundMs = ReceiptLag.getBoundMs(context, lastPage);
+                log.check().checkDueReceipts(startedAtMs, lagBoundMs);
+                log.rereader().rereadIfDue(log.check().getCheckedPosition(), lagBoundMs);
+            }
         }
 
         private void applyReceipts(List<Receipt> receipts) {
@@ -256,6 +319,7 @@ final class ReceiptLogScans {
                 }
             }
             verifier.verifyLogPage(ownReceipts);
+            log.check().recordLoggedReceipts(ownReceipts);
         }
 
         /** Returns whether {@code receipt} may be new. Entries without an ID cannot be told apart. */
@@ -310,7 +374,16 @@ final class ReceiptLogScans {
                 // The restore epoch, which ends this one, reads the page again.
                 return;
             }
+            if (!isPeriodic
+                    && !lastPage.hasLogCursor()
+                    && page.getHasMovedEntries()
+                    && !startCursor.getProviderCursor().isEmpty()) {
+                // The log has changed before the stable cursor, which its proven order had ruled out.
+                scanAllReceipts(provider, isObsolete, onFinished);
+                return;
+            }
             lastPage = page;
+            lastPageAtMs = context.getMonotonicMs();
             advanceStableCursor(page);
             Map<Integer, List<Receipt>> pageNotices = noticesByShard;
             noticesByShard = new TreeMap<>();
@@ -339,7 +412,7 @@ final class ReceiptLogScans {
         }
 
         private void advanceStableCursor(ReceiptPage page) {
-            StablePrefix prefix = getStablePrefix(provider);
+            StablePrefix prefix = log.prefix();
             if (page.getRestarted()) {
                 prefix.clearOffsets();
                 stableCursor = ReceiptLogCursor.getDefaultInstance();
@@ -401,7 +474,10 @@ final class ReceiptLogScans {
                     && (!awaitsFirstRead(provider)
                             || page.getLogCursor().getOffset() == 0
                             || confirmOtherShardsRead(bankFirstPosition));
-            ReceiptLogProgress progress = committed.toBuilder()
+            ReceiptLogProgress.Builder builder = committed.toBuilder();
+            log.check().writeProgress(builder);
+            log.rereader().writeProgress(builder);
+            ReceiptLogProgress progress = builder
                     .setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
                     .setStableCursor(stableCursor)

@@ -91,7 +91,7 @@ public final class Reconciler implements StateListener {
         lookups = new ReceiptLookups(
                 context,
                 scope,
-                new ResendProofs(context, commitLog, notices, logFollower::getCoveredUntilMs),
+                new ResendProofs(context, commitLog, notices, logFollower::ensureCoverage),
                 reader,
                 verifier,
                 () -> state.getLedgers().areAllReconciled());

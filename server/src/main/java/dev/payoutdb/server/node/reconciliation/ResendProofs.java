@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -36,23 +36,23 @@ final class ResendProofs {
     private final ShardContext context;
     private final ReceiptNotices notices;
     private final CommitLog commitLog;
-    private final ToLongFunction<String> getLogCoveredUntilMs;
+    private final BiPredicate<String, Long> isLogCovered;
 
     private final Map<String, PeerCoverage> peerCoverages = new HashMap<>();
 
     /** When this primary first saw each batch closed. No request of the batch began after that. */
     private final Map<Long, Long> batchClosedAtMs = new HashMap<>();
 
-    /** {@code getLogCoveredUntilMs} gives the time up to which a provider's receipts are applied to the state. */
+    /** {@code isLogCovered} tells whether the state has the receipts that a provider showed at a monotonic time. */
     ResendProofs(
             ShardContext context,
             CommitLog commitLog,
             ReceiptNotices notices,
-            ToLongFunction<String> getLogCoveredUntilMs) {
+            BiPredicate<String, Long> isLogCovered) {
         this.notices = notices;
         this.context = context;
         this.commitLog = commitLog;
-        this.getLogCoveredUntilMs = getLogCoveredUntilMs;
+        this.isLogCovered = isLogCovered;
     }
 
     /** Returns those of {@code payouts} whose proof a lookup that starts now can complete, and asks the other shards about the rest. */
@@ -90,7 +90,7 @@ final class ResendProofs {
         if (context.getState().getLedgers().isOfFormatVersion1(payout.getBatchPosition())) {
             return false;
         }
-        return getLogCoveredUntilMs.applyAsLong(provider) >= getVisibleAtMs(payout);
+        return isLogCovered.test(provider, getVisibleAtMs(payout));
     }
 
     /** Returns the monotonic time from which the bank shows the receipt of {@code payout}, whose batch is closed, if it has one. */

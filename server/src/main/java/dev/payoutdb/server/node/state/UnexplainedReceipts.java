@@ -116,6 +116,15 @@ public final class UnexplainedReceipts {
                 - getState().getMatchedReturnCount();
     }
 
+    /** Counts those of {@link #countUnaccepted} that are receipts of payouts, which the bank does not show. */
+    public long countUnacceptedMissing() {
+        return getState().getMissingCount();
+    }
+
+    private static boolean isMissing(UnexplainedReceipt finding) {
+        return finding.getKind() == UnexplainedReceipt.Kind.MISSING;
+    }
+
     /** Returns whether {@code idempotencyKey} is known to be used by someone else than this cluster. */
     public boolean isForeignKey(String idempotencyKey) {
         return belongsToOtherSystem(idempotencyKey)
@@ -167,6 +176,7 @@ public final class UnexplainedReceipts {
             state.setLastSequence(state.getLastSequence() + 1);
             entry.setSequence(state.getLastSequence());
             rowKeysBySequence.insert(entry.getSequence(), rowKey);
+            state.setMissingCount(state.getMissingCount() + (isMissing(finding) ? 1 : 0));
         }
         state.setRowCount(state.getRowCount() + (row.getEntriesCount() == 0 ? 1 : 0));
         int withdrawnIndex = Iterables.indexOf(
@@ -195,16 +205,20 @@ public final class UnexplainedReceipts {
         return !isReturnOfFinding
                 && !isMatchedReturn(finding)
                 && finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT
-                && !belongsToOtherSystem(finding.getIdempotencyKey());
+                && (isMissing(finding) || !belongsToOtherSystem(finding.getIdempotencyKey()));
     }
 
     public void acceptThrough(long sequence) {
         ReceiptLogState.Builder state = header.getReceiptLogBuilder();
         long endSequence = Math.clamp(sequence, state.getAcceptedSequence(), state.getLastSequence());
-        while (state.getMatchedReturnCount() > 0 && state.getAcceptedSequence() < endSequence) {
+        if (endSequence == state.getLastSequence()) {
+            state.clearMatchedReturnCount().clearMissingCount();
+        }
+        while (state.getMatchedReturnCount() + state.getMissingCount() > 0 && state.getAcceptedSequence() < endSequence) {
             StoredUnexplainedReceipt next =
                     scanFindings(state.getAcceptedSequence(), 1).getFirst();
             state.setAcceptedSequence(next.getSequence())
+                    .setMissingCount(state.getMissingCount() - (isMissing(next.getFinding()) ? 1 : 0))
                     .setMatchedReturnCount(
                             state.getMatchedReturnCount() - (isMatchedReturn(next.getFinding()) ? 1 : 0));
         }
@@ -230,12 +244,15 @@ public final class UnexplainedReceipts {
         return row == null ? UnexplainedReceiptRow.getDefaultInstance() : row;
     }
 
-    /** A receipt without a key is stored under its ID or its ordinal, behind a character that no idempotency key has. */
+    /** A finding that stops no key is stored behind a character that no idempotency key has. */
     private static String getRowKey(UnexplainedReceipt finding) {
         if (!finding.getIdempotencyKey().isEmpty()) {
             return finding.getIdempotencyKey();
         }
         Receipt receipt = finding.getReceipt();
+        if (isMissing(finding)) {
+            return "\1" + receipt.getIdempotencyKey();
+        }
         return receipt.getKeylessOrdinal() == 0
                 ? "\0" + receipt.getReceiptId()
                 : "\0" + receipt.getKeylessProvider() + "\0" + receipt.getKeylessOrdinal();

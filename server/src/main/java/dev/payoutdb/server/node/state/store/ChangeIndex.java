@@ -52,6 +52,11 @@ public final class ChangeIndex {
         return !isRecoveredBody && position >= payout.getChangePosition();
     }
 
+    /** As {@link #scanChanges}, up to {@code endIndex}, and without the payouts' creations. */
+    public List<IndexEntry> scanUpdates(long afterIndex, long endIndex, int limit) {
+        return updates.scan(afterIndex, endIndex, limit);
+    }
+
     /** Returns the next entries, under their change indexes: at most {@code limit}, and none only at the end. */
     public List<IndexEntry> scanChanges(long afterIndex, int limit) {
         List<IndexEntry> created = creations.scan(afterIndex >> ORDINAL_BITS, Long.MAX_VALUE, limit).stream()

@@ -14,7 +14,9 @@ import java.util.Optional;
  * 100 million payouts have about 60,000 blocks, all of which are in memory.
  */
 public final class CreationTimeIndex {
-    private static final long BLOCK_MASK = (1 << 12) - 1;
+    public static final long BLOCK_POSITION_COUNT = 1 << 12;
+
+    private static final long BLOCK_MASK = BLOCK_POSITION_COUNT - 1;
 
     private final PositionTable<Block> table;
     /** In the order of their positions. */

@@ -102,7 +102,7 @@ public final class ReceiptEndpoints {
         json.writeNumberField("shard", item.shard());
         json.writeNumberField("sequence", item.stored().getSequence());
         json.writeStringField("kind", JsonValues.getLabel(finding.getKind()));
-        JsonValues.writeOptionalString(json, "idempotency_key", finding.getIdempotencyKey());
+        JsonValues.writeOptionalString(json, "idempotency_key", receipt.getIdempotencyKey());
         JsonValues.writeOptionalString(json, "receipt_id", receipt.getReceiptId());
         JsonValues.writeOptionalString(json, "result", getResultLabel(receipt));
         JsonValues.writeOptionalString(json, "account_id", finding.getAccountId());

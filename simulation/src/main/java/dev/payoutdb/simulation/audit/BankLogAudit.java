@@ -1,0 +1,80 @@
+package dev.payoutdb.simulation.audit;
+
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.external.SimulatedBank;
+import dev.payoutdb.simulation.history.CommittedRecord;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Checks that the shards report each receipt that the bank omits or changes, and no other. */
+public final class BankLogAudit {
+    private static final long REPORT_TIMEOUT_MS = 600_000;
+    private static final long CHECK_INTERVAL_MS = 1_000;
+
+    private final SimulatedCluster cluster;
+    private final FinalAudit audit;
+    private final SimulatedBank bank;
+
+    public BankLogAudit(SimulatedCluster cluster, FinalAudit audit) {
+        this.cluster = cluster;
+        this.audit = audit;
+        bank = cluster.getBank();
+    }
+
+    /** Verifies that a bank which has kept its lag bound caused no finding of a missing receipt, except by an unreadable key. */
+    public void verifyNoFalseAlarm() {
+        for (int shard : cluster.getShards()) {
+            for (String key : listMissingKeys(shard)) {
+                verify(bank.isKeyUnreadable(key), "false-missing-receipt", "The bank has shown key=%s in time", key);
+            }
+        }
+    }
+
+    /** Makes the bank omit a new receipt of {@code shard} from its log and change another, and verifies that both are reported. */
+    public void verifyFaultsAreReported(int shard) {
+        long deadlineMs = getNowMs() + REPORT_TIMEOUT_MS;
+        String changedKey = audit.payProbe(shard, deadlineMs);
+        bank.addSendObserver((_, payout) -> bank.omitFromLog(payout.getIdempotencyKey()));
+        String unloggedKey = audit.payProbe(shard, deadlineMs);
+        waitUntil(
+                () -> listMissingKeys(shard).contains(unloggedKey), deadlineMs, "unlogged-receipt-unreported", unloggedKey);
+        bank.changeEntries(
+                changedKey,
+                receipt -> receipt.toBuilder().setDeclined(!receipt.getDeclined()).build());
+        waitUntil(
+                () -> streamRecords(shard)
+                        .flatMap(record -> record.getOutcome().getConflictsList().stream())
+                        .anyMatch(conflict -> conflict.getIdempotencyKey().equals(changedKey)),
+                deadlineMs,
+                "changed-entry-unreported",
+                changedKey);
+    }
+
+    private void waitUntil(BooleanSupplier isReported, long deadlineMs, String rule, String key) {
+        while (!isReported.getAsBoolean()) {
+            verify(getNowMs() < deadlineMs, rule, "key=%s, after %s ms", key, REPORT_TIMEOUT_MS);
+            cluster.runFor(CHECK_INTERVAL_MS);
+        }
+    }
+
+    private List<String> listMissingKeys(int shard) {
+        return streamRecords(shard)
+                .map(LogRecord::getUnexplainedReceipt)
+                .filter(finding -> finding.getKind() == UnexplainedReceipt.Kind.MISSING)
+                .map(finding -> finding.getReceipt().getIdempotencyKey())
+                .toList();
+    }
+
+    private Stream<LogRecord> streamRecords(int shard) {
+        return cluster.getMonitor().getHistory(shard).getRecords().stream().map(CommittedRecord::content);
+    }
+
+    private long getNowMs() {
+        return cluster.getWorld().scheduler().getNowMs();
+    }
+}

@@ -1,0 +1,250 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.UnexplainedReceipts;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.ClusterImage;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.Packet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bank's log is out of order, lacks a receipt, or changes an entry. The bank fails a test at a key's second arrival. */
+class BankLogCheckTest extends ForcedScenario {
+    private static final long SEED = 2;
+    private static final long LAG_MS = 20_000;
+
+    /** Covers the lag bound, the gateway's cache and the scans that the check waits for. */
+    private static final long CHECK_MS = LAG_MS + 10_000;
+
+    private static ClusterConfig createConfig() {
+        return new ClusterConfig()
+                .set(Setting.RECEIPT_LAG_BOUND_MS, LAG_MS)
+                .set(Setting.RECEIPT_LOG_INTERVAL_MS, 1_000)
+                .setBankPageSize(2);
+    }
+
+    private List<String> payPayouts(int count) {
+        List<String> keys = writePayouts(count);
+        keys.forEach(key -> awaitState(key, PayoutState.PAID));
+        return keys;
+    }
+
+    /** Leaves the stable cursor behind several pages. */
+    private List<String> payEarlierPayouts() {
+        List<String> keys = payPayouts(7);
+        cluster.runFor(3 * CHECK_MS);
+        return keys;
+    }
+
+    private void proveOrder() {
+        payEarlierPayouts();
+        payEarlierPayouts();
+        assertThat(isOrderProven()).isTrue();
+    }
+
+    private UnexplainedReceipts getFindings() {
+        return cluster.getPrimary(0).getNode().getState().getUnexplainedReceipts();
+    }
+
+    private boolean isOrderProven() {
+        return getFindings()
+                .getProgress(cluster.getTopology().getProvider().id())
+                .getIsOrderProven();
+    }
+
+    private List<String> listMissingKeys() {
+        return getFindings().scanFindings(0, 100).stream()
+                .map(stored -> stored.getFinding().getReceipt().getIdempotencyKey())
+                .toList();
+    }
+
+    private List<String> listConditionCodes() {
+        return cluster.getPrimary(0).listConditionCodes();
+    }
+
+    /** Restores a backup that has some payouts as pending, which the bank has paid since. */
+    private void payAndRestore(Runnable changeBank) {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        List<String> keys = writePayouts(7);
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        setBankConnected(true);
+        awaitReceipts(keys);
+        changeBank.run();
+
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(3_000);
+        confirmAndSignOff(0);
+
+        keys.forEach(key -> assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID));
+    }
+
+    @SeededTest
+    void findsEveryPaymentOfADescendingLogInARestore(long seed) {
+        start(seed, createConfig());
+        bank.listNewestFirst();
+        payEarlierPayouts();
+
+        payAndRestore(() -> {});
+    }
+
+    @Test
+    void findsEveryPaymentInARestoreIfTheLogWasReversedAfterItsProof() {
+        start(SEED, createConfig());
+        proveOrder();
+
+        payAndRestore(bank::listNewestFirst);
+    }
+
+    @SeededTest
+    void detectsOldDisksInADescendingLog(long seed) {
+        start(seed, createConfig());
+        bank.listNewestFirst();
+        payEarlierPayouts();
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(LAG_MS);
+        List<String> keys = payPayouts(3);
+
+        image.restoreDisks();
+        cluster.healAll();
+
+        runUntil("a restore epoch starts", () -> getNewestLedger().getStart().getCause() == PromotionCause.RESTORE);
+        confirmAndSignOff(0);
+        assertThat(getNewestLedger().getKeys()).containsAll(keys);
+    }
+
+    @Test
+    void readsOnlyTheNewPartOfALogOfProvenOrderInARestore() {
+        start(SEED, createConfig());
+        proveOrder();
+        List<Packet> readsFromStart = recordPackets(packet ->
+                packet.envelope().getReceiptRead().getScan().getIncludeClaimedKeys()
+                        && packet.envelope().getReceiptRead().getCursor().isEmpty());
+
+        payAndRestore(() -> {});
+
+        assertThat(readsFromStart).isEmpty();
+    }
+
+    @Test
+    void reportsADescendingLogAndFindsItsReturns() {
+        start(SEED, createConfig());
+        bank.listNewestFirst();
+        String returnedKey = payEarlierPayouts().getFirst();
+
+        List<String> keys = payPayouts(3);
+        bank.returnPayout(returnedKey, "R02");
+        cluster.runFor(2 * CHECK_MS);
+
+        assertThat(listConditionCodes()).contains("receipts_missing");
+        assertThat(listMissingKeys()).containsAll(keys);
+        assertThat(isOrderProven()).isFalse();
+        awaitPayout(returnedKey, StoredPayout::hasBankReturn);
+    }
+
+    @Test
+    void resendsNoPayoutWhoseAlteredKeyADescendingLogHides() {
+        start(SEED, createConfig().set(Setting.PROVIDER_REQUEST_BOUND_MS, 5_000));
+        bank.listNewestFirst();
+        payEarlierPayouts();
+        bank.setFaults(BankFaults.createLostRequests());
+        PayoutRequest request = createRequest();
+        String key = write(createSession(), request);
+        awaitState(key, PayoutState.UNCERTAIN);
+        bank.clearFaults();
+        bank.addForeignReceipt(request.toBuilder().setIdempotencyKey("altered").build());
+
+        cluster.runFor(3 * CHECK_MS);
+
+        assertThat(bank.findReceipt(key)).isNull();
+        assertThat(listConditionCodes()).contains("unexplained_receipts");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsExactlyTheReceiptThatTheLogLacks(boolean failsOver) {
+        start(SEED, createConfig());
+        proveOrder();
+        List<PayoutRequest> requests =
+                IntStream.range(0, 5).mapToObj(_ -> createRequest()).toList();
+        String unloggedKey = requests.get(2).getIdempotencyKey();
+        bank.omitFromLog(unloggedKey);
+        requests.forEach(request -> awaitState(write(createSession(), request), PayoutState.PAID));
+        if (failsOver) {
+            cluster.runFor(3_000);
+            awaitPromotionAfter(firstPrimary::destroy);
+        }
+        cluster.runFor(LAG_MS / 2);
+        assertThat(listMissingKeys()).isEmpty();
+
+        cluster.runFor(2 * CHECK_MS);
+
+        assertThat(listMissingKeys()).containsExactly(unloggedKey);
+        assertThat(listConditionCodes()).contains("receipts_missing").doesNotContain("unexplained_receipts");
+        assertThat(readPayout(unloggedKey).getConflictOpen()).isFalse();
+        payEarlierPayouts();
+        assertThat(isOrderProven()).isFalse();
+
+        operator.acceptReceipts(0, 1);
+        payEarlierPayouts();
+        assertThat(listConditionCodes()).doesNotContain("receipts_missing");
+        assertThat(isOrderProven()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {LAG_MS, LAG_MS + 12_000})
+    void reportsOnlyALagBeyondTheBound(long hiddenMs) {
+        start(SEED, createConfig());
+        proveOrder();
+        PayoutRequest request = createRequest();
+        bank.hideReceipts(request.getIdempotencyKey(), hiddenMs);
+        awaitState(write(createSession(), request), PayoutState.PAID);
+        payPayouts(5);
+
+        cluster.runFor(3 * CHECK_MS);
+
+        assertThat(listMissingKeys()).hasSize(hiddenMs > LAG_MS ? 1 : 0);
+    }
+
+    @Test
+    void reportsAnOldEntryThatTheBankDeletes() {
+        start(SEED, createConfig());
+        String key = payEarlierPayouts().get(3);
+
+        bank.hideReceipts(key, Integer.MAX_VALUE);
+        cluster.runFor(3 * CHECK_MS);
+
+        assertThat(listMissingKeys()).containsExactly(key);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensAConflictForAnEntryThatChangesWithinTheReturnPeriod(boolean isWithinPeriod) {
+        start(SEED, createConfig().set(Setting.RETURN_PERIOD_MS, (isWithinPeriod ? 10 : 2) * CHECK_MS));
+        String key = payEarlierPayouts().stream()
+                .filter(paidKey -> bank.getReceipts().indexOf(bank.findReceipt(paidKey)) == 1)
+                .findFirst()
+                .orElseThrow();
+
+        bank.changeEntries(key, receipt -> receipt.toBuilder().setDeclined(true).build());
+        cluster.runFor(CHECK_MS);
+
+        StoredPayout payout = readPayout(key);
+        assertThat(payout.getConflictOpen()).isEqualTo(isWithinPeriod);
+        assertThat(payout.getState()).isEqualTo(PayoutState.PAID);
+    }
+}
