@@ -1,10 +1,10 @@
 package dev.payoutdb.simulation;
 
-import dev.payoutdb.simulation.audit.BankLogAudit;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.audit.BankLogAudit;
 import dev.payoutdb.simulation.audit.FinalAudit;
 import dev.payoutdb.simulation.audit.ShardListing;
 import dev.payoutdb.simulation.audit.WholeRecordAudit;

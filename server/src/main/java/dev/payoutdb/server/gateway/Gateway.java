@@ -253,6 +253,10 @@ public final class Gateway {
     }
 
     private void handleConfigurationQuery(String peer, Envelope request) {
+        channels.recordOrderProof(
+                request.getShard(),
+                request.getConfigurationQuery().getProvider(),
+                request.getConfigurationQuery().getIsLogOrderProven());
         channels.setProviderInForce(
                 request.getShard(), request.getConfigurationQuery().getProvider());
         ConfigurationReport.Builder report = AgreedFields.createReport(environment.getTopology(), request.getShard())

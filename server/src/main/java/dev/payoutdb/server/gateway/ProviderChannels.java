@@ -124,6 +124,13 @@ final class ProviderChannels {
         source.recordUse(providerId);
     }
 
+    void recordOrderProof(int shard, String providerId, boolean isProven) {
+        ProviderChannel channel = channels.get(providerId);
+        if (channel != null) {
+            channel.getScanner().recordOrderProof(shard, isProven);
+        }
+    }
+
     /** Returns the channel of the provider that this gateway's topology names. */
     ProviderChannel getDefault() {
         return requireNonNull(channels.get(defaultProviderId));

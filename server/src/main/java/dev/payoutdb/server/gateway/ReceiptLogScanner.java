@@ -1,7 +1,5 @@
 package dev.payoutdb.server.gateway;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
@@ -20,7 +18,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -98,11 +98,6 @@ final class ReceiptLogScanner {
 
     void enqueue(int shard, ReceiptRead read, long nowMs, Consumer<ReceiptPage> onPage) {
         readCount++;
-        if (read.getScan().getIsOrderProven()) {
-            shardsWithProvenOrder.add(shard);
-        } else if (read.getScan().getIncludeClaimedKeys()) {
-            shardsWithProvenOrder.remove(shard);
-        }
         recordScan(shard, read.getScan().getScanId(), nowMs);
         IdentifiedScan scan = read.getScan().getScanId() == 0 ? null : scansByShard.get(shard);
         ReceiptLogCursor cursor = Protos.parse(ReceiptLogCursor.parser(), read.getCursor());
@@ -115,6 +110,14 @@ final class ReceiptLogScanner {
         } else {
             progressByShard.put(shard, new Progress(cursor.getOffset(), nowMs));
             waitingReads.add(waiting);
+        }
+    }
+
+    void recordOrderProof(int shard, boolean isProven) {
+        if (isProven) {
+            shardsWithProvenOrder.add(shard);
+        } else {
+            shardsWithProvenOrder.remove(shard);
         }
     }
 

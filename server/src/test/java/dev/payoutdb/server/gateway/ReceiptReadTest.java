@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.ConfigurationQuery;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.Receipt;
@@ -223,8 +224,15 @@ class ReceiptReadTest {
 
     @Test
     void scanEndsAlthoughTheLogGrowsFasterThanItIsRead() {
+        fixture.deliver(
+                0,
+                1,
+                Envelope.newBuilder()
+                        .setConfigurationQuery(ConfigurationQuery.newBuilder()
+                                .setProvider(fixture.topology.getProvider().id())
+                                .setIsLogOrderProven(true)));
         PagedRead scan = startScanBesideSubmissions(
-                SCAN.toBuilder().setScan(ReceiptScan.newBuilder().setScanId(1).setIsOrderProven(true)).build(), 500_000);
+                SCAN.toBuilder().setScan(ReceiptScan.newBuilder().setScanId(1)).build(), 500_000);
         fixture.loop.advance(120_000);
         assertThat(scan.complete).isTrue();
         assertThat(bank.logReadCount * bank.logPageSize).isBetween(10_000, bank.receipts.size() / 2);

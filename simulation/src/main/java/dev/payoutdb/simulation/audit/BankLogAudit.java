@@ -42,10 +42,14 @@ public final class BankLogAudit {
         bank.addSendObserver((_, payout) -> bank.omitFromLog(payout.getIdempotencyKey()));
         String unloggedKey = audit.payProbe(shard, deadlineMs);
         waitUntil(
-                () -> listMissingKeys(shard).contains(unloggedKey), deadlineMs, "unlogged-receipt-unreported", unloggedKey);
+                () -> listMissingKeys(shard).contains(unloggedKey),
+                deadlineMs,
+                "unlogged-receipt-unreported",
+                unloggedKey);
         bank.changeEntries(
                 changedKey,
-                receipt -> receipt.toBuilder().setDeclined(!receipt.getDeclined()).build());
+                receipt ->
+                        receipt.toBuilder().setDeclined(!receipt.getDeclined()).build());
         waitUntil(
                 () -> streamRecords(shard)
                         .flatMap(record -> record.getOutcome().getConflictsList().stream())

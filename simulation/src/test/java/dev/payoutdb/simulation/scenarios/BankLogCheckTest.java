@@ -131,8 +131,8 @@ class BankLogCheckTest extends ForcedScenario {
     void readsOnlyTheNewPartOfALogOfProvenOrderInARestore() {
         start(SEED, createConfig());
         proveOrder();
-        List<Packet> readsFromStart = recordPackets(packet ->
-                packet.envelope().getReceiptRead().getScan().getIncludeClaimedKeys()
+        List<Packet> readsFromStart = recordPackets(
+                packet -> packet.envelope().getReceiptRead().getScan().getIncludeClaimedKeys()
                         && packet.envelope().getReceiptRead().getCursor().isEmpty());
 
         payAndRestore(() -> {});

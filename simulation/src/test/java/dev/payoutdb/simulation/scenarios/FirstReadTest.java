@@ -447,7 +447,10 @@ class FirstReadTest extends ForcedScenario {
         cluster.getMachines().forEach(Machine::start);
         awaitSignOff();
         writePayouts(20);
-        cluster.runFor(1_000);
+        // The first shard proves the log's order by a receipt that follows its cursor.
+        cluster.runFor(LAG_MS / 2);
+        writePayout();
+        cluster.runFor(LAG_MS / 2);
 
         reads.remove();
 

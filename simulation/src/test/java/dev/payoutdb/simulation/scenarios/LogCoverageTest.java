@@ -224,7 +224,6 @@ class LogCoverageTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "It gets the ordinal of an earlier finding", withExceptions = AssertionError.class)
     void reportsANewEntryWithoutAKeyOrAnIdAfterAnOldOneHasExpired() {
         start(SEED, createConfig());
         addKeylessEntries(3, false);

@@ -35,6 +35,8 @@ public final class ApiClient implements ClusterView {
 
     private record Receipts(List<Receipt> receipts) {}
 
+    private record ReceiptFinding(String kind, @Nullable String idempotencyKey) {}
+
     public ApiClient(ClusterEndpoints endpoints) {
         this(endpoints, Duration.ofSeconds(60));
     }
@@ -121,6 +123,14 @@ public final class ApiClient implements ClusterView {
     @Override
     public List<Payout> listAccountPayouts(String accountId) {
         return streamList(api, "/v1/accounts/" + accountId + "/payouts?max_staleness_ms=0&", Payout.class)
+                .toList();
+    }
+
+    @Override
+    public List<String> listMissingReceiptKeys() {
+        return streamList(api, "/v1/unexplained-receipts?include_accepted=true&", ReceiptFinding.class)
+                .filter(finding -> finding.kind().equals("missing"))
+                .map(finding -> Objects.requireNonNull(finding.idempotencyKey()))
                 .toList();
     }
 

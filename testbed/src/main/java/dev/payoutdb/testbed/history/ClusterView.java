@@ -28,6 +28,9 @@ public interface ClusterView {
 
     List<Payout> listAccountPayouts(String accountId);
 
+    /** Returns the keys whose receipts the cluster has reported as missing at the provider. */
+    List<String> listMissingReceiptKeys();
+
     /** Reads the provider's whole log, in order. */
     void forEachReceipt(Consumer<Receipt> consumer);
 

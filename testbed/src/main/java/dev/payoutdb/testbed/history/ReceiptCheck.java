@@ -47,6 +47,12 @@ final class ReceiptCheck {
                 }
             }
         }
+        // The simulated provider keeps the lag bound that it states.
+        for (String key : view.listMissingReceiptKeys()) {
+            context.resolveKey(key, "the missing receipts")
+                    .filter(reference -> getArrivals(reference.store()).get(reference.index()))
+                    .ifPresent(_ -> context.report(Promise.API, "a receipt of the log is reported as missing", key));
+        }
         return LatencySummary.fromMicros(latencyMicros);
     }
 

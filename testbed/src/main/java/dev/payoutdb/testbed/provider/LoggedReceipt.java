@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One arrival, or the return of one.
@@ -44,14 +45,13 @@ record LoggedReceipt(int index, long receivedAtMs, ReceiptResult result, PayoutR
         return output.toByteArray();
     }
 
-    /** Encodes {@code {"data": [...], "next_cursor": ...}}. The cursor is the ID of the page's last receipt. */
-    static byte[] encodePage(List<LoggedReceipt> receipts, boolean hasMore) throws IOException {
+    /** Encodes {@code {"data": [...], "next_cursor": ...}}. */
+    static byte[] encodePage(List<LoggedReceipt> receipts, @Nullable String nextCursor) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream(receipts.size() * ESTIMATED_JSON_BYTES);
         try (JsonGenerator generator = PayoutJson.FACTORY.createGenerator(output)) {
             generator.writeStartObject();
             writeArray(generator, "data", receipts);
-            generator.writeStringField(
-                    "next_cursor", hasMore ? receipts.getLast().getId() : null);
+            generator.writeStringField("next_cursor", nextCursor);
             generator.writeEndObject();
         }
         return output.toByteArray();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -235,7 +236,7 @@ final class ProviderApi {
         for (String key : new LinkedHashSet<>(keys)) {
             receipts.addAll(log.findReceipts(key));
         }
-        return LoggedReceipt.encodeReceipts(selectVisible(receipts, settings));
+        return LoggedReceipt.encodeReceipts(changeResults(selectVisible(receipts, settings), settings));
     }
 
     private Future<byte[]> handleList(HttpServerRequest request, ProviderSettings settings) {
@@ -245,12 +246,35 @@ final class ProviderApi {
             throw new IllegalArgumentException("limit must be an integer from 1 to " + MAX_LIST_SIZE);
         }
         int pageSize = Math.min(limit, settings.maxPageSize());
-        int firstIndex = Math.max(parseStartIndex(request, "cursor"), parseStartIndex(request, "after"));
+        int startIndex = Math.max(parseStartIndex(request, "cursor"), parseStartIndex(request, "after"));
         return withMinimumDelay(settings.latencyMs(), runBlocking(() -> {
-            List<LoggedReceipt> receipts = selectVisible(log.readRange(firstIndex, pageSize + 1), settings);
+            List<LoggedReceipt> receipts = settings.listsNewestFirst()
+                    ? readDescending(startIndex == 0 ? log.getReceiptCount() : startIndex - 1, pageSize + 1)
+                    : selectVisible(log.readRange(startIndex, pageSize + 1), settings);
+            List<LoggedReceipt> page = receipts.subList(0, Math.min(pageSize, receipts.size()));
             return LoggedReceipt.encodePage(
-                    receipts.subList(0, Math.min(pageSize, receipts.size())), receipts.size() > pageSize);
+                    changeResults(selectVisible(page, settings), settings).stream()
+                            .filter(receipt ->
+                                    !receipt.payout().getIdempotencyKey().equals(settings.unloggedKey()))
+                            .toList(),
+                    receipts.size() > pageSize ? page.getLast().getId() : null);
         }));
+    }
+
+    private List<LoggedReceipt> readDescending(int endIndex, int limit) throws IOException {
+        int firstIndex = Math.max(0, endIndex - limit);
+        return log.readRange(firstIndex, endIndex - firstIndex).reversed();
+    }
+
+    /** Shows the payment of {@code changed_key} as declined, under its own ID. */
+    private static List<LoggedReceipt> changeResults(List<LoggedReceipt> receipts, ProviderSettings settings) {
+        return Lists.transform(
+                receipts,
+                receipt -> receipt.result() instanceof ReceiptResult.Paid
+                                && receipt.payout().getIdempotencyKey().equals(settings.changedKey())
+                        ? new LoggedReceipt(
+                                receipt.index(), receipt.receivedAtMs(), new ReceiptResult.Declined(), receipt.payout())
+                        : receipt);
     }
 
     private int parseStartIndex(HttpServerRequest request, String parameter) {

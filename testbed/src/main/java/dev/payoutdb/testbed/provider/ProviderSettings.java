@@ -32,10 +32,13 @@ public record ProviderSettings(
         double throttleAfterAcceptanceProbability,
         double rejectionProbability,
         String rejectedAccountNumber,
-        boolean normalizesPayouts) {
+        boolean normalizesPayouts,
+        boolean listsNewestFirst,
+        String unloggedKey,
+        String changedKey) {
 
     public static final ProviderSettings DEFAULTS =
-            new ProviderSettings(40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false);
+            new ProviderSettings(40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "");
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -25,6 +25,7 @@ final class FakeCluster implements ClusterView {
     final Map<String, Payout> payouts = new LinkedHashMap<>();
     final List<Payout> ledgerEntries = new ArrayList<>();
     final List<Receipt> receipts = new ArrayList<>();
+    final List<String> missingReceiptKeys = new ArrayList<>();
     long replayPosition;
     long endPosition;
     long promotedMicros;
@@ -94,6 +95,11 @@ final class FakeCluster implements ClusterView {
     @Override
     public List<Payout> listAccountPayouts(String accountId) {
         return accountList.apply(findAccountPayouts(accountId));
+    }
+
+    @Override
+    public List<String> listMissingReceiptKeys() {
+        return missingReceiptKeys;
     }
 
     @Override

@@ -59,6 +59,16 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsAFalseReportOfAMissingReceipt() {
+        cluster.missingReceiptKeys.add(cluster.receipts.getFirst().idempotencyKey());
+
+        assertThat(checkHistory().violations())
+                .singleElement()
+                .asString()
+                .contains("a receipt of the log is reported as missing");
+    }
+
+    @Test
     void passesCorrectRun() {
         observePayout(1, 20, Observation.NO_BUDGET, ON_PRIMARY, 1, "pending");
         observePayout(1, 21, Observation.NO_BUDGET, ON_PRIMARY, 100, "paid");

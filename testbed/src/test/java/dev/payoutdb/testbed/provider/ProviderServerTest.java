@@ -64,6 +64,24 @@ class ProviderServerTest {
     }
 
     @Test
+    void reversesOmitsAndChangesEntriesOnRequest() throws Exception {
+        callApi(200, "POST", "/v1/submissions", createSubmission("a", "b", "c"));
+        callApi(200, "PUT", "/v1/settings", """
+                {"lists_newest_first": true, "unlogged_key": "b", "changed_key": "a"}""");
+
+        JsonNode firstPage = callApi(200, "GET", "/v1/receipts?limit=2", "");
+        JsonNode lastPage = callApi(
+                200,
+                "GET",
+                "/v1/receipts?cursor=" + firstPage.get("next_cursor").asText(),
+                "");
+
+        assertThat(firstPage.findValuesAsText("idempotency_key")).containsExactly("c");
+        assertThat(lastPage.findValuesAsText("result")).containsExactly("declined");
+        assertThat(lastPage.get("next_cursor").isNull()).isTrue();
+    }
+
+    @Test
     void returnsAPaidPayoutOnceAndCountsNoDuplicate() throws Exception {
         String keys = "{\"idempotency_keys\": [\"b\", \"z\"]}";
         callApi(200, "POST", "/v1/submissions", createSubmission("a", "b"));

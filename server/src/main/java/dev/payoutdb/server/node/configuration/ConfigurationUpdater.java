@@ -126,6 +126,7 @@ public final class ConfigurationUpdater {
                 peer,
                 context.createMessage()
                         .setConfigurationQuery(ConfigurationQuery.newBuilder()
+                                .setIsLogOrderProven(isLogOrderProven())
                                 .setProvider(getRecordAtLogEnd().getFieldsOrDefault(AgreedFields.PROVIDER, ""))),
                 REPLY_TIMEOUT_MS,
                 reply -> onReport.accept(reply.getConfigurationReport()),
@@ -267,5 +268,10 @@ public final class ConfigurationUpdater {
         return gatewayReports.isEmpty()
                 || gatewayReports.values().stream()
                         .anyMatch(report -> !Collections.disjoint(report.getOpenProvidersList(), providers));
+    }
+
+    private boolean isLogOrderProven() {
+        String provider = getRecordAtLogEnd().getFieldsOrDefault(AgreedFields.PROVIDER, "");
+        return context.getState().getUnexplainedReceipts().getProgress(provider).getIsOrderProven();
     }
 }

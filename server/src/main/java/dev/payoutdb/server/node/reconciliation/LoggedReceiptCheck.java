@@ -166,8 +166,8 @@ final class LoggedReceiptCheck {
         private final LongSet missingKeys = new LongOpenHashSet();
 
         /** A read from the log's start shows every receipt in any order, so it can prove none. */
-        private boolean provesOrder =
-                !isOrderProven() && !checkpoint.getBaseCursor().getProviderCursor().isEmpty();
+        private boolean provesOrder = !isOrderProven()
+                && !checkpoint.getBaseCursor().getProviderCursor().isEmpty();
 
         private boolean hasChanges;
 

@@ -122,7 +122,8 @@ final class ReceiptLogScans {
     boolean takeRescanPermit(String provider) {
         ReceiptLogCursor stable = getStableCursor(provider);
         return !StablePrefix.mayFollow(getProgress(provider).getCursor(), stable)
-                || getLog(provider).prefix()
+                || getLog(provider)
+                        .prefix()
                         .takeRescanPermit(stable, context.getMonotonicMs(), context.getWallClockMs());
     }
 
@@ -214,6 +215,8 @@ final class ReceiptLogScans {
         /** The entries without a key that the log had shown before the current page. */
         private long keylessCount;
 
+        private long keylessGeneration;
+
         /** An entry of the current page that has no key, and no known fingerprint. */
         private Optional<Receipt> unrecognizedEntry = Optional.empty();
 
@@ -225,6 +228,7 @@ final class ReceiptLogScans {
             stableCursor = getStableCursor(provider);
             keylessFingerprints.addAll(getProgress(provider).getKeylessFingerprintsList());
             keylessCount = getProgress(provider).getKeylessCount();
+            keylessGeneration = getProgress(provider).getKeylessGeneration();
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
@@ -239,7 +243,6 @@ final class ReceiptLogScans {
                     .setScan(ReceiptScan.newBuilder()
                             .setIncludeClaimedKeys(true)
                             .setPeriodic(isPeriodic)
-                            .setIsOrderProven(log.check().isOrderProven())
                             .setScanId(isPeriodic ? 0 : context.environment().createRandomId()))
                     .setIncludeBodies(true)
                     .setCursor(cursor.toByteString())
@@ -272,7 +275,10 @@ final class ReceiptLogScans {
         }
 
         private void checkStoredReceipts() {
-            if (isPeriodic && state.getLedgers().areAllSignedOff()) {
+            // Reading a damaged row would stop this primary before it has switched over.
+            if (isPeriodic
+                    && state.getLedgers().areAllSignedOff()
+                    && context.stateMachine().findDamage().isEmpty()) {
                 long lagBoundMs = ReceiptLag.getBoundMs(context, lastPage);
                 log.check().checkDueReceipts(startedAtMs, lagBoundMs);
                 log.rereader().rereadIfDue(log.check().getCheckedPosition(), lagBoundMs);
@@ -337,14 +343,17 @@ final class ReceiptLogScans {
                 unrecognizedEntry = Optional.of(receipt);
             }
             if (shardMap.getClaimShard(key) == context.shard()) {
-                addNotice(
-                        key.isEmpty() ? context.shard() : claimKey(key, NO_ACCOUNT, receipt),
-                        receipt.getKeylessOrdinal() == 0
-                                ? receipt
-                                : receipt.toBuilder()
-                                        .setKeylessProvider(provider)
-                                        .build());
+                addNotice(key.isEmpty() ? context.shard() : claimKey(key, NO_ACCOUNT, receipt), receipt);
             }
+        }
+
+        /** Names the numbering to which the ordinal of {@code receipt} belongs, if it has one. */
+        private Receipt qualifyOrdinal(Receipt receipt) {
+            return receipt.getKeylessOrdinal() == 0
+                    ? receipt
+                    : receipt.toBuilder()
+                            .setKeylessProvider(keylessGeneration == 0 ? provider : provider + "\0" + keylessGeneration)
+                            .build();
         }
 
         /** Claims {@code key} unless it is taken, and returns the shard of the account that has it. */
@@ -386,6 +395,7 @@ final class ReceiptLogScans {
             lastPageAtMs = context.getMonotonicMs();
             advanceStableCursor(page);
             Map<Integer, List<Receipt>> pageNotices = noticesByShard;
+            pageNotices.values().forEach(receipts -> receipts.replaceAll(this::qualifyOrdinal));
             noticesByShard = new TreeMap<>();
             notices.deliverReceipts(
                     pageNotices,
@@ -406,6 +416,12 @@ final class ReceiptLogScans {
                         entry -> restoreDetector.observeUnknownKey(entry, ReceiptVerifier.PROVIDER_SOURCE));
             }
             unrecognizedEntry = Optional.empty();
+            // If the log may have dropped such entries, a new one could get the ordinal of an old finding.
+            if (keylessCount > 0
+                    && (page.getRestarted()
+                            || (page.getNextCursor().isEmpty() && page.getKeylessCount() < keylessCount))) {
+                keylessGeneration++;
+            }
             keylessCount = page.getNextCursor().isEmpty()
                     ? page.getKeylessCount()
                     : Math.max(knownCount, page.getKeylessCount());
@@ -477,11 +493,12 @@ final class ReceiptLogScans {
             ReceiptLogProgress.Builder builder = committed.toBuilder();
             log.check().writeProgress(builder);
             log.rereader().writeProgress(builder);
-            ReceiptLogProgress progress = builder
-                    .setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
+            ReceiptLogProgress progress = builder.setReadAfterPosition(
+                            endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
                     .setStableCursor(stableCursor)
                     .setKeylessCount(keylessCount)
+                    .setKeylessGeneration(keylessGeneration)
                     .clearKeylessFingerprints()
                     .addAllKeylessFingerprints(keylessFingerprints)
                     .setHasReachedEnd(committed.getHasReachedEnd() || reachesEnd)

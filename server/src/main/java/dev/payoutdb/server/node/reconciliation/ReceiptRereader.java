@@ -72,9 +72,7 @@ final class ReceiptRereader {
         if (lastLookupAtMs.isEmpty()) {
             lastLookupAtMs = OptionalLong.of(nowMs);
         }
-        if (running
-                || periodMs == 0
-                || nowMs < lastLookupAtMs.getAsLong() + computePauseMs(lagBoundMs)) {
+        if (running || periodMs == 0 || nowMs < lastLookupAtMs.getAsLong() + computePauseMs(lagBoundMs)) {
             return;
         }
         running = true;
@@ -99,9 +97,8 @@ final class ReceiptRereader {
     private long computePauseMs(long lagBoundMs) {
         long maxPauseMs =
                 Math.max(lagBoundMs, MAX_PAUSE_INTERVAL_COUNT * context.getSetting(Setting.RECEIPT_LOG_INTERVAL_MS));
-        return Math.max(
-                MIN_CLUSTER_PAUSE_MS * context.getTopology().getShardCount(),
-                Math.min(maxPauseMs, (long) (lastSliceFraction * PASS_DURATION_MS)));
+        return Math.max(MIN_CLUSTER_PAUSE_MS * context.getTopology().getShardCount(), Math.min(maxPauseMs, (long)
+                (lastSliceFraction * PASS_DURATION_MS)));
     }
 
     /** Returns a position that precedes every change since {@code timeMs}. */

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -45,10 +45,7 @@ final class ResendProofs {
 
     /** {@code isLogCovered} tells whether the state has the receipts that a provider showed at a monotonic time. */
     ResendProofs(
-            ShardContext context,
-            CommitLog commitLog,
-            ReceiptNotices notices,
-            BiPredicate<String, Long> isLogCovered) {
+            ShardContext context, CommitLog commitLog, ReceiptNotices notices, BiPredicate<String, Long> isLogCovered) {
         this.notices = notices;
         this.context = context;
         this.commitLog = commitLog;

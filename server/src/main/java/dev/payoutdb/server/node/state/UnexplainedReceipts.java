@@ -214,7 +214,8 @@ public final class UnexplainedReceipts {
         if (endSequence == state.getLastSequence()) {
             state.clearMatchedReturnCount().clearMissingCount();
         }
-        while (state.getMatchedReturnCount() + state.getMissingCount() > 0 && state.getAcceptedSequence() < endSequence) {
+        while (state.getMatchedReturnCount() + state.getMissingCount() > 0
+                && state.getAcceptedSequence() < endSequence) {
             StoredUnexplainedReceipt next =
                     scanFindings(state.getAcceptedSequence(), 1).getFirst();
             state.setAcceptedSequence(next.getSequence())
