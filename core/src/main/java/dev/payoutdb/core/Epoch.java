@@ -37,4 +37,9 @@ public record Epoch(long number, int id) {
                 .setPosition(position)
                 .build();
     }
+
+    /** Returns whether a token's {@code entry} names this epoch. An entry of an earlier release has only the number. */
+    public boolean matchesToken(LogPoint entry) {
+        return entry.getEpoch() == number && (entry.getEpochId() == id || entry.getEpochId() == NO_ID);
+    }
 }

@@ -58,6 +58,7 @@ public final class Simulation {
     private final RandomFaults faults;
     private final FinalAudit audit;
     private final PayRunWorkload payRuns;
+    private @Nullable UndetectedRollback rollback;
 
     /** What a run adds to the random faults. The seed's last decimal digit selects it. */
     public enum Mode {
@@ -71,10 +72,13 @@ public final class Simulation {
         /** Every disk is lost, and the cluster is restored from backups that its shards took at different times. */
         RESTORE,
         /** Every disk is replaced by a cold copy, and nobody tells the cluster. */
-        UNDECLARED_RESTORE;
+        UNDECLARED_RESTORE,
+        /** Old disks are put back while nothing is sent, and some stopped nodes return with the lost history. */
+        UNDETECTED_ROLLBACK;
 
         public static Mode forSeed(long seed) {
             return switch (Math.floorMod(seed, 10)) {
+                case 5 -> UNDETECTED_ROLLBACK;
                 case 6 -> Math.floorMod(seed, 20) < 10 ? RESTORE : UNDECLARED_RESTORE;
                 case 7 -> PROVIDER_BOUND;
                 case 8 -> SITE_LOSS;
@@ -142,7 +146,7 @@ public final class Simulation {
         cluster.healAll();
         routine.setResolving(random.drawChance(0.3));
         routine.start();
-        payRuns.startInSomeRuns(workload::isRunning);
+        payRuns.startInSomeRuns(() -> workload.isRunning() && (rollback == null || !rollback.isInLostHistory()));
         workload.start();
         if (random.drawChance(0.9)) {
             cluster.runFor(random.nextLong(1_000, 2_000));
@@ -154,6 +158,7 @@ public final class Simulation {
             case FORCED_FAILOVER -> forceFailover();
             case RESTORE -> restoreBackups();
             case UNDECLARED_RESTORE -> restoreColdCopy();
+            case UNDETECTED_ROLLBACK -> rollBackUndetected();
         }
         workload.stop();
         routine.setResolving(false);
@@ -259,6 +264,21 @@ public final class Simulation {
         workload.start();
         confirmFences();
         cluster.runFor(random.nextLong(MIN_FAULT_PHASE_MS));
+    }
+
+    private void rollBackUndetected() {
+        regainRedundancy();
+        rollback = new UndetectedRollback(
+                cluster,
+                clients,
+                operator,
+                workload,
+                faults,
+                new UndetectedRollback.Steps(
+                        this::runFaultPhase,
+                        this::confirmFences,
+                        shard -> payRuns.getFeed(shard).readPage(Integer.MAX_VALUE, _ -> {})));
+        rollback.run();
     }
 
     private void runLostHistory() {

@@ -26,8 +26,11 @@ class SimulationTest {
             "client.write.token_lost",
             "fault.corruption-detected",
             "fault.empty-disk",
+            "fault.forked-node-returns",
+            "fault.forked-witness-returns",
             "fault.old-disk",
             "fault.power-cut-inside-task",
+            "fault.rollback-with-descendants",
             "fault.storage-error",
             "fetch.diverged",
             "forced.records-discarded",
@@ -65,7 +68,7 @@ class SimulationTest {
     }
 
     @ParameterizedTest(name = "seed={0}")
-    @ValueSource(longs = {1, 2, 7, 8, 9})
+    @ValueSource(longs = {1, 2, 5, 7, 8, 9})
     void replaysEveryMessageOfASeed(long seed) {
         assertThat(hashTrace(seed)).isEqualTo(hashTrace(seed)).isNotEqualTo(hashTrace(seed + 10));
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,27 +26,28 @@ import org.jspecify.annotations.Nullable;
  * have discarded it. So {@link #merge} keeps one entry for each epoch of a shard, and only {@link #advance}, whose
  * caller holds a node's verdict, reduces them to one.
  *
- * <p>The text is unpadded base64url of: a version byte, 8 bytes of the cluster ID's hash, four varints for each entry
- * (shard minus the preceding entry's shard, epoch, position, origin fingerprint), and a CRC-32C. Version 1 has no fingerprints. The checksum detects damage, not forgery.
+ * <p>The text is unpadded base64url of: a version byte, 8 bytes of the cluster ID's hash, five varints for each entry
+ * (shard minus the preceding entry's shard, epoch, position, origin fingerprint, epoch ID), and a CRC-32C. Version 2 has no epoch IDs, and version 1 no fingerprints either. The checksum detects damage, not forgery.
  * A forged token can only delay or fail the requests that carry it.
  */
 public final class SessionToken {
-    /** The longest accepted text. A token that covers 400 shards has under 6,000 characters. */
+    /** The longest accepted text. A token that covers 400 shards has under 8,000 characters. */
     public static final int MAX_TEXT_LENGTH = 16_384;
 
     /** Each query carries its shard's entries, so their number multiplies the work of a bulk lookup. */
     private static final int MAX_EPOCHS_PER_SHARD = 32;
 
-    private static final byte VERSION = 2;
+    private static final byte VERSION = 3;
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final int CHECKSUM_BYTES = Integer.BYTES;
     private static final int EPOCH = 1;
     private static final int POSITION = 2;
     private static final int ORIGIN = 3;
-    private static final int STRIDE = 4;
+    private static final int EPOCH_ID = 4;
+    private static final int STRIDE = 5;
 
     private final long clusterHash;
-    /** Tuples of shard, epoch, position and origin fingerprint, sorted by shard and then by epoch. */
+    /** Tuples of shard, epoch, position, origin fingerprint and epoch ID, sorted by shard, epoch and epoch ID. */
     private final long[] entries;
     /** Computed on first use. A race computes it twice. */
     private @Nullable String text;
@@ -103,34 +105,40 @@ public final class SessionToken {
     }
 
     private static long[] decodeEntries(byte[] bytes, int length, int shardCount) throws InvalidTokenException {
-        boolean hasOrigins = bytes[0] > 1;
+        // Each version adds one field to an entry.
+        int fieldCount = POSITION + bytes[0];
         int varintCount = 0;
         for (int index = HEADER_BYTES; index < HEADER_BYTES + length; index++) {
             varintCount += bytes[index] >= 0 ? 1 : 0;
         }
-        long[] entries = new long[varintCount / (hasOrigins ? STRIDE : ORIGIN) * STRIDE];
+        long[] entries = new long[varintCount / fieldCount * STRIDE];
         CodedInputStream input = CodedInputStream.newInstance(bytes, HEADER_BYTES, length);
         boolean valid = true;
         try {
             long shard = 0;
-            long previousEpoch = 0;
+
             for (int offset = 0; valid && offset < entries.length; offset += STRIDE) {
                 long shardDelta = input.readUInt64();
                 long epoch = input.readUInt64();
                 long position = input.readUInt64();
-                long origin = hasOrigins ? input.readUInt64() : 0;
+                long origin = fieldCount > ORIGIN ? input.readUInt64() : 0;
+                long epochId = fieldCount > EPOCH_ID ? input.readUInt64() : Epoch.NO_ID;
                 valid = shardDelta >= 0
                         && shardDelta < shardCount - shard
-                        && epoch > (shardDelta == 0 ? previousEpoch : 0)
+                        && epoch > 0
                         && position > 0
                         && origin >= 0
-                        && origin <= Integer.MAX_VALUE;
+                        && origin <= Integer.MAX_VALUE
+                        && epochId >= 0
+                        && epochId <= Epoch.MAX_ID;
                 shard += shardDelta;
-                previousEpoch = epoch;
+
                 entries[offset] = shard;
                 entries[offset + EPOCH] = epoch;
                 entries[offset + POSITION] = position;
                 entries[offset + ORIGIN] = origin;
+                entries[offset + EPOCH_ID] = epochId;
+                valid &= offset == 0 || compareEpochs(entries, offset - STRIDE, entries, offset) < 0;
             }
             valid = valid && input.isAtEnd();
         } catch (IOException e) {
@@ -199,39 +207,47 @@ public final class SessionToken {
                     .setEpoch(entries[offset + EPOCH])
                     .setPosition(entries[offset + POSITION])
                     .setOriginFingerprint((int) entries[offset + ORIGIN])
+                    .setEpochId((int) entries[offset + EPOCH_ID])
                     .build());
         }
         return points;
     }
 
-    /** As {@link #advance(int, long, long, int)}, for a record whose shard's origin fingerprint is unknown. */
+    /** As {@link #advance(int, Epoch, long, int)}, for a record whose epoch ID and origin fingerprint are unknown. */
     public SessionToken advance(int shard, long epoch, long position) {
-        return advance(shard, epoch, position, 0);
+        return advance(shard, new Epoch(epoch, Epoch.NO_ID), position, 0);
     }
 
     /**
      * Returns this token after a reply showed the record {@code (epoch, position)} of {@code shard}. The node that
      * replied must have confirmed that all of {@link #getPoints} are in its log. Position 0 stands for no record.
      */
-    public SessionToken advance(int shard, long epoch, long position, int originFingerprint) {
+    public SessionToken advance(int shard, Epoch epoch, long position, int originFingerprint) {
         checkArgument(shard >= 0, "shard must be >= 0, was %s", shard);
-        checkArgument(position == 0 || (epoch > 0 && position > 0), "Invalid epoch=%s position=%s", epoch, position);
+        checkArgument(
+                position == 0 || (epoch.number() > 0 && position > 0), "Invalid epoch=%s position=%s", epoch, position);
         int start = findOffset(shard);
         int end = findOffset(shard + 1);
-        int last = end - STRIDE;
+        int newest = start;
+        for (int offset = start + STRIDE; offset < end; offset += STRIDE) {
+            newest = Arrays.compare(entries, offset, offset + ORIGIN, entries, newest, newest + ORIGIN) >= 0
+                    ? offset
+                    : newest;
+        }
         boolean newer = position > 0
                 && (start == end
-                        || epoch > entries[last + EPOCH]
-                        || (epoch == entries[last + EPOCH] && position > entries[last + POSITION]));
+                        || epoch.number() > entries[newest + EPOCH]
+                        || (epoch.number() == entries[newest + EPOCH] && position > entries[newest + POSITION]));
         if (!newer && end - start <= STRIDE) {
             return this;
         }
         long[] advanced = new long[entries.length - (end - start) + STRIDE];
         System.arraycopy(entries, 0, advanced, 0, start);
         advanced[start] = shard;
-        advanced[start + EPOCH] = newer ? epoch : entries[last + EPOCH];
-        advanced[start + POSITION] = newer ? position : entries[last + POSITION];
-        advanced[start + ORIGIN] = newer ? originFingerprint : entries[last + ORIGIN];
+        advanced[start + EPOCH] = newer ? epoch.number() : entries[newest + EPOCH];
+        advanced[start + POSITION] = newer ? position : entries[newest + POSITION];
+        advanced[start + ORIGIN] = newer ? originFingerprint : entries[newest + ORIGIN];
+        advanced[start + EPOCH_ID] = newer ? epoch.id() : entries[newest + EPOCH_ID];
         System.arraycopy(entries, end, advanced, start + STRIDE, entries.length - end);
         return new SessionToken(clusterHash, advanced, null);
     }
@@ -246,9 +262,7 @@ public final class SessionToken {
         while (left < entries.length || right < other.entries.length) {
             int order = left == entries.length
                     ? 1
-                    : right == other.entries.length
-                            ? -1
-                            : Arrays.compare(entries, left, left + POSITION, other.entries, right, right + POSITION);
+                    : right == other.entries.length ? -1 : compareEpochs(entries, left, other.entries, right);
             boolean takeLeft = order < 0
                     || (order == 0
                             && Arrays.compare(entries, left, left + STRIDE, other.entries, right, right + STRIDE) >= 0);
@@ -258,6 +272,13 @@ public final class SessionToken {
             right += order >= 0 ? STRIDE : 0;
         }
         return new SessionToken(clusterHash, Arrays.copyOf(merged, length), null);
+    }
+
+    /** Orders two entries by shard, epoch and epoch ID. Two epochs of one number are on different histories, so a token keeps both. */
+    private static int compareEpochs(long[] first, int firstOffset, long[] second, int secondOffset) {
+        int order = Arrays.compare(
+                first, firstOffset, firstOffset + POSITION, second, secondOffset, secondOffset + POSITION);
+        return order != 0 ? order : Long.compare(first[firstOffset + EPOCH_ID], second[secondOffset + EPOCH_ID]);
     }
 
     /** Returns the offset of the first entry whose shard is at least {@code shard}. */

@@ -3,6 +3,7 @@ package dev.payoutdb.core.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import java.nio.ByteBuffer;
@@ -30,7 +31,10 @@ class SessionTokenTest {
         for (int count = random.nextInt(30); count > 0; count--) {
             long position = 1 + (random.nextLong(Long.MAX_VALUE - 1) >> random.nextInt(63));
             token = token.merge(EMPTY.advance(
-                    random.nextInt(SHARD_COUNT) / 20 * 20, random.nextLong(1, 4), position, random.nextInt(3)));
+                    random.nextInt(SHARD_COUNT) / 20 * 20,
+                    new Epoch(random.nextLong(1, 4), random.nextInt(3)),
+                    position,
+                    random.nextInt(3)));
         }
         return token;
     }
@@ -56,29 +60,48 @@ class SessionTokenTest {
     }
 
     @Test
+    void keepsTwoEpochsOfOneNumber() throws InvalidTokenException {
+        SessionToken first = EMPTY.advance(3, new Epoch(2, 9), 50, 0);
+        SessionToken second = EMPTY.advance(3, new Epoch(2, 7), 90, 0);
+
+        assertThat(decodeToken(first.merge(second).encode()).getPoints(3))
+                .containsExactly(new Epoch(2, 7).createPoint(90), new Epoch(2, 9).createPoint(50));
+    }
+
+    @Test
     void readsVersion1WithoutOriginFingerprints() throws InvalidTokenException {
-        ByteBuffer buffer = ByteBuffer.allocate(19)
+        assertThat(decodeToken(encodeEarlierVersion(1, new byte[] {3, 1, 50, 4, 2, 60})))
+                .isEqualTo(EMPTY.advance(3, 1, 50).advance(7, 2, 60));
+    }
+
+    @Test
+    void readsVersion2WithoutEpochIds() throws InvalidTokenException {
+        assertThat(decodeToken(encodeEarlierVersion(2, new byte[] {3, 1, 50, 11, 4, 2, 60, 12})))
+                .isEqualTo(EMPTY.advance(3, new Epoch(1, Epoch.NO_ID), 50, 11)
+                        .advance(7, new Epoch(2, Epoch.NO_ID), 60, 12));
+    }
+
+    private static String encodeEarlierVersion(int version, byte[] entries) {
+        ByteBuffer buffer = ByteBuffer.allocate(13 + entries.length)
                 .put(Base64.getUrlDecoder().decode(EMPTY.encode()), 0, 9)
-                .put(0, (byte) 1)
-                .put(new byte[] {3, 1, 50, 4, 2, 60});
+                .put(0, (byte) version)
+                .put(entries);
         CRC32C checksum = new CRC32C();
         checksum.update(buffer.array(), 0, buffer.position());
-        String text = Base64.getUrlEncoder()
+        return Base64.getUrlEncoder()
                 .encodeToString(buffer.putInt((int) checksum.getValue()).array());
-
-        assertThat(decodeToken(text)).isEqualTo(EMPTY.advance(3, 1, 50).advance(7, 2, 60));
     }
 
     @Test
     void staysCompact() {
         SessionToken token = EMPTY;
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
-            token = token.advance(shard, 100, 30_000_000_000L, (1 << 21) - 1);
+            token = token.advance(shard, new Epoch(100, Epoch.MAX_ID), 30_000_000_000L, (1 << 21) - 1);
             if (shard == 39) {
-                assertThat(token.encode()).hasSizeLessThan(560);
+                assertThat(token.encode()).hasSizeLessThan(780);
             }
         }
-        assertThat(token.encode()).hasSizeLessThan(6_000);
+        assertThat(token.encode()).hasSizeLessThan(8_000);
     }
 
     @Test
@@ -156,7 +179,7 @@ class SessionTokenTest {
                 for (int shard = 0; shard < SHARD_COUNT; shard++) {
                     for (LogPoint point : token.getPoints(shard)) {
                         rebuilt = rebuilt.merge(EMPTY.advance(
-                                shard, point.getEpoch(), point.getPosition(), point.getOriginFingerprint()));
+                                shard, Epoch.of(point), point.getPosition(), point.getOriginFingerprint()));
                     }
                 }
                 assertThat(rebuilt).isEqualTo(token);

@@ -91,13 +91,20 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         if (received.hasCopyConfirmation()) {
             receiveCopyConfirmation(received.getCopyConfirmation());
         }
-        boolean isNewEpoch = received.getEpoch() > announcement.getEpoch();
+        // The number of an abandoned epoch says nothing about the present ones.
+        boolean isNewEpoch = received.getEpoch() > announcement.getEpoch()
+                || (context.forkDetector().isForkProven() && suspectsPrimary());
         if (isNewEpoch
                 || (received.getEpoch() == announcement.getEpoch()
                         && received.getCompletedHeartbeat() > announcement.getCompletedHeartbeat())) {
             lastHeartbeatAtMs = context.getMonotonicMs();
             announcement = received;
             primary = sender;
+        }
+        if (sender.equals(primary)
+                && received.getEpoch() == announcement.getEpoch()
+                && received.getVerdict().getIncarnation() == context.messenger().getIncarnation()) {
+            context.forkDetector().observeVerdict(received.getVerdict());
         }
         if (isNewEpoch) {
             sendReport();
@@ -151,7 +158,8 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         FollowerReport report = FollowerReport.newBuilder()
                 .setIncarnation(context.messenger().getIncarnation())
                 .setDurable(durable)
-                .setEpochHistory(context.getState().getLedgers().getEpochHistory())
+                .setEpochHistory(context.createEpochHistory(
+                        suspectsPrimary() || !context.forkDetector().isVerified()))
                 .setStopping(stopping)
                 .setEligible(degradation.isEligible())
                 .setConnectivity(context.observers().computeConnectivity())

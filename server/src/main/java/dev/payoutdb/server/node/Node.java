@@ -28,6 +28,7 @@ import dev.payoutdb.server.node.replication.NodeLogRepair;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
 import dev.payoutdb.server.node.replication.StateRepair;
+import dev.payoutdb.server.node.shard.ForkDetector;
 import dev.payoutdb.server.node.shard.HistoryGuard;
 import dev.payoutdb.server.node.shard.LoadCounter;
 import dev.payoutdb.server.node.shard.ObserverTable;
@@ -41,6 +42,7 @@ import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.log.LogStore;
+import dev.payoutdb.storage.log.ShardLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -83,9 +85,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 .getTopology()
                 .getProcess(processEnvironment.processName())
                 .shard();
-        StateMachine stateMachine = new StateMachine(processEnvironment, shard, logStore.getLog(shard), store);
-        HistoryGuard historyGuard =
-                new HistoryGuard(processEnvironment, shard, logStore.getLog(shard), stateMachine.getState());
+        ShardLog log = logStore.getLog(shard);
+        StateMachine stateMachine = new StateMachine(processEnvironment, shard, log, store);
+        HistoryGuard historyGuard = new HistoryGuard(processEnvironment, shard, log, stateMachine.getState());
         Environment environment = processEnvironment.withNetwork(new RelayNetwork(historyGuard));
 
         context = new ShardContext(
@@ -95,6 +97,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 logStore,
                 stateMachine,
                 historyGuard,
+                new ForkDetector(() -> log.getPointAt(log.getCommittedPosition()), environment.loop()::monotonicMillis),
                 new ObserverTable(environment),
                 new LoadCounter());
         nodeScope = context.createScope();
@@ -244,6 +247,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 leadership.getEpoch());
         context.getWitnesses(leadership.shardRecord().getWitnessGroup())
                 .forEach(context.environment().network()::keepConnected);
+        context.forkDetector().observePromotion();
         Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, digests));
         primary.start(() -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
@@ -302,6 +306,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                         peer,
                         Protos.createReply(envelope)
                                 .setLogSummary(context.getLog().getSummary().toBuilder()
+                                        .setForked(context.forkDetector().isForked())
                                         .setCommittedPosition(
                                                 context.getCommitted().getPosition())));
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
@@ -343,7 +348,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     private void receiveAnnouncement(String sender, PrimaryAnnouncement announcement) {
         if (announcement.getEpoch()
-                < context.getLog().getEpochAt(context.getLog().getCommittedPosition())) {
+                        < context.getLog().getEpochAt(context.getLog().getCommittedPosition())
+                && !context.forkDetector().isForkProven()) {
             return;
         }
         if (!(role instanceof Follower)) {
@@ -425,6 +431,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 .setEpoch(getKnownEpoch())
                 .setPrimary(knowsPrimary ? findPrimary().orElse("") : "")
                 .setApplied(context.getState().getApplied())
+                .setForked(context.forkDetector().isForked())
                 .setOriginFingerprint(context.getState().getOriginFingerprint())
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
         if (status.getRole() == NodeStatus.Role.CANDIDATE) {
@@ -473,6 +480,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
         if (role instanceof Primary primary && primary.isActive()) {
             primary.confirmEpoch(onConfirmed);
         }
+    }
+
+    @Override
+    public boolean isHistoryVerified() {
+        return context.forkDetector().isVerified();
     }
 
     @Override

@@ -51,6 +51,7 @@ import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WritePacer;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -241,14 +242,6 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIf(isCommitting(), () -> outbox.receivePull(peer, envelope));
             }
             case FOLLOWER_REPORT -> receiveFollowerReport(peer, envelope.getFollowerReport());
-            case FETCH -> {
-                runIf(isActive(), () -> followers.verifyHistory(peer, envelope.getFetch()));
-                return false;
-            }
-            case FRESHNESS_PROBE -> {
-                // A proof compares only epochs and positions, which another history may have used too.
-                return !followers.hasVerifiedHistory(peer);
-            }
             case BATCH_REPORT -> batches.receiveReport(peer, envelope.getBatchReport());
             default -> {
                 return isActive() && receiveWhileActive(peer, envelope);
@@ -258,14 +251,15 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     private void receiveFollowerReport(String follower, FollowerReport report) {
-        boolean hasOtherHistory = context.getState().getLedgers().conflictsWith(report.getEpochHistory());
+        boolean isFork = state.compareHistory(report.getDurable(), report.getEpochHistory()) == Ancestry.FORK;
         FollowerReport checkedReport =
-                hasOtherHistory ? report.toBuilder().setLacksState(true).build() : report;
+                isFork ? report.toBuilder().setLacksState(true).build() : report;
         if (isActive()) {
             reconciler.observeFollower(follower, report);
-            followers.verifyHistory(follower, report);
-            followers.receive(follower, checkedReport);
-            if (report.getHasUnconfirmedCopy() && state.checkToken(report.getDurable()) instanceof TokenCheck.Reached) {
+            followers.receive(follower, checkedReport, isFork);
+            if (!isFork
+                    && report.getHasUnconfirmedCopy()
+                    && state.checkToken(report.getDurable()) instanceof TokenCheck.Reached) {
                 confirmEpoch(() -> followers.confirmCopy(follower, report));
             }
         } else {

@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -43,7 +44,14 @@ final class StatusPublisher {
     }
 
     private void sendReply(String peer, Envelope request, NodeStatus status) {
-        context.send(peer, Protos.createReply(request).setNodeStatus(status));
+        Envelope.Builder reply = Protos.createReply(request).setNodeStatus(status);
+        if (request.getStatusQuery().getIncludeHistory() && status.hasPrimaryStatus()) {
+            LedgerBook ledgers = context.getState().getLedgers();
+            reply.getNodeStatusBuilder()
+                    .setHistory(ledgers.describeHistory(status.getApplied()))
+                    .setLastAssumedEpoch(ledgers.getLastAssumedEpoch());
+        }
+        context.send(peer, reply);
     }
 
     void publish() {

@@ -40,6 +40,15 @@ public final class LogSummaries {
                 .build();
     }
 
+    /** Returns a token's {@code entry} with the epoch ID that {@code history} has for it, if the entry has none. */
+    public static LogPoint resolveEpochId(LogSummary history, LogPoint entry) {
+        if (entry.getEpochId() != Epoch.NO_ID) {
+            return entry;
+        }
+        Epoch epoch = Epoch.of(getRunStart(history, entry.getPosition()));
+        return epoch.matchesToken(entry) ? epoch.createPoint(entry.getPosition()) : entry;
+    }
+
     /** Returns the last position at which both logs, their bases included, have the same epoch. */
     public static long findCommonPosition(LogSummary first, LogSummary second) {
         long lowestPosition =

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -235,7 +236,7 @@ final class BatchWrite {
             case INVALID_REPLACEMENT -> {
                 LogPoint applied = result.getApplied();
                 replyToken = replyToken.advance(
-                        write.accountShard, applied.getEpoch(), applied.getPosition(), result.getOriginFingerprint());
+                        write.accountShard, Epoch.of(applied), applied.getPosition(), result.getOriginFingerprint());
                 rejectReplacement(
                         write,
                         RouterError.create(
@@ -265,7 +266,10 @@ final class BatchWrite {
     private void showPayout(PendingWrite write, WriteResult result, String nodeName) {
         StoredPayout payout = result.getPayout();
         replyToken = replyToken.advance(
-                write.accountShard, payout.getVersionEpoch(), payout.getVersion(), result.getOriginFingerprint());
+                write.accountShard,
+                new Epoch(payout.getVersionEpoch(), result.getVersionEpochId()),
+                payout.getVersion(),
+                result.getOriginFingerprint());
         servedBy = nodeName;
     }
 

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -26,8 +27,9 @@ final class ClientRead {
     private final double throttleDraw;
     private SessionToken replyToken;
     private String servedBy = "";
-    private @Nullable WholeTokenCheck tokenCheck;
-    private @Nullable Boolean hasForeignToken;
+    private @Nullable WholeTokenCheck lostClaimCheck;
+    private @Nullable WholeTokenCheck unknownEntryCheck;
+    private @Nullable Boolean hasUnknownEntry;
     private boolean showsCancelledRunKeys;
 
     ClientRead(Environment environment, ReadDispatcher dispatcher, ShardHints hints, ReadOptions options) {
@@ -87,9 +89,11 @@ final class ClientRead {
             if (result.getStatus() == ReadResult.Status.FOUND) {
                 hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
                 readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
-            } else if (result.getMayBeLost() || hasForeignToken()) {
-                checkWholeToken(error -> callback.accept(error.<Result<StoredPayout>>map(Result.Failure::new)
-                        .orElseGet(() -> createNotFound("No payout has this idempotency key."))));
+            } else if (result.getMayBeLost() || hasUnknownEntry()) {
+                checkWholeToken(
+                        result.getMayBeLost(),
+                        error -> callback.accept(error.<Result<StoredPayout>>map(Result.Failure::new)
+                                .orElseGet(() -> createNotFound("No payout has this idempotency key."))));
             } else {
                 callback.accept(createNotFound("No payout has this idempotency key."));
             }
@@ -98,30 +102,41 @@ final class ClientRead {
         dispatcher.submit(read);
     }
 
-    private boolean hasForeignToken() {
-        if (hasForeignToken == null) {
-            hasForeignToken = !options.token().isEmpty()
-                    && IntStream.range(0, shardMap.shardCount()).anyMatch(this::isForeignEntry);
+    private boolean hasUnknownEntry() {
+        if (hasUnknownEntry == null) {
+            hasUnknownEntry = !options.token().isEmpty()
+                    && IntStream.range(0, shardMap.shardCount()).anyMatch(this::isUnknownEntry);
         }
-        return hasForeignToken;
+        return hasUnknownEntry;
     }
 
-    private boolean isForeignEntry(int shard) {
-        return dispatcher.isOfOtherOrigin(shard, options.token().getPoints(shard));
+    private boolean isUnknownEntry(int shard) {
+        return !dispatcher.isInKnownHistory(shard, options.token().getPoints(shard));
     }
 
-    /** The session may have seen the payout of a lost claim on any shard. The keys of a request share one check. */
-    private void checkWholeToken(Consumer<Optional<RouterError>> callback) {
-        if (tokenCheck == null) {
-            tokenCheck = new WholeTokenCheck();
+    /**
+     * The session may have seen the payout of a lost claim on any shard. Only the shards whose entries are in doubt are asked, so that
+     * an outage of another one blocks no lookup. The keys of a request share one check.
+     */
+    private void checkWholeToken(boolean mayClaimBeLost, Consumer<Optional<RouterError>> callback) {
+        WholeTokenCheck check = mayClaimBeLost ? lostClaimCheck : unknownEntryCheck;
+        if (check == null) {
+            check = new WholeTokenCheck();
+            if (mayClaimBeLost) {
+                lostClaimCheck = check;
+            } else {
+                unknownEntryCheck = check;
+            }
             for (int shard = 0; shard < shardMap.shardCount(); shard++) {
-                if (isForeignEntry(shard)
-                        || !dispatcher.isOfCurrentEpoch(shard, options.token().getPoints(shard))) {
-                    checkShardToken(shard, tokenCheck.addShard());
+                if (isUnknownEntry(shard)
+                        || (mayClaimBeLost
+                                && !dispatcher.isOfCurrentEpoch(
+                                        shard, options.token().getPoints(shard)))) {
+                    checkShardToken(shard, check.addShard());
                 }
             }
         }
-        tokenCheck.awaitVerdict(callback);
+        check.awaitVerdict(callback);
     }
 
     private void checkShardToken(int shard, Consumer<Result<?>> callback) {
@@ -255,18 +270,21 @@ final class ClientRead {
 
     /** Advances to the version of what is shown, and not to the node's position, which only that node might have. */
     private void advanceToken(int shard, ReadResult result) {
-        StoredAccount account = result.getAccount();
-        replyToken = replyToken.advance(
-                shard, account.getVersionEpoch(), account.getVersion(), result.getOriginFingerprint());
+        long epoch = result.getAccount().getVersionEpoch();
+        long version = result.getAccount().getVersion();
         for (int index = 0; index < result.getPayoutsCount(); index++) {
-            StoredPayout payout = result.getPayouts(index);
-            replyToken = replyToken.advance(
-                    shard, payout.getVersionEpoch(), payout.getVersion(), result.getOriginFingerprint());
+            epoch = Math.max(epoch, result.getPayouts(index).getVersionEpoch());
+            version = Math.max(version, result.getPayouts(index).getVersion());
         }
+        replyToken = replyToken.advance(
+                shard, new Epoch(epoch, result.getVersionEpochId()), version, result.getOriginFingerprint());
         if (showsCancelledRunKeys && result.getCancelledRunKeysCount() > 0) {
             // These keys have no version, so only the node's position covers them.
             replyToken = replyToken.advance(
-                    shard, result.getCurrentEpoch(), result.getCurrentPosition(), result.getOriginFingerprint());
+                    shard,
+                    new Epoch(result.getCurrentEpoch(), result.getCurrentEpochId()),
+                    result.getCurrentPosition(),
+                    result.getOriginFingerprint());
         }
     }
 

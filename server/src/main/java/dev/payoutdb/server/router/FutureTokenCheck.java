@@ -36,17 +36,28 @@ final class FutureTokenCheck {
         this.control = control;
     }
 
-    /** Passes on {@code refusal}, or INVALID_TOKEN if one of {@code tokenPoints} does not exist. */
+    /** Passes on {@code refusal}, or the verdict if one of {@code tokenPoints} does not exist. */
     void refineRefusal(int shard, List<LogPoint> tokenPoints, RouterError refusal, Consumer<RouterError> callback) {
         ShardToken token = new ShardToken(shard, tokenPoints);
         List<Consumer<Boolean>> waiters = openChecks.computeIfAbsent(token, _ -> new ArrayList<>());
-        waiters.add(isInvalid -> callback.accept(isInvalid ? RouterError.createInvalidToken(shard) : refusal));
+        waiters.add(isInvalid -> callback.accept(isInvalid ? explainAbsence(token) : refusal));
         if (waiters.size() == 1) {
             checkToken(token, isInvalid -> {
                 openChecks.remove(token);
                 waiters.forEach(waiter -> waiter.accept(isInvalid));
             });
         }
+    }
+
+    /** An epoch that the shard lacks may be one that old disks have lost. */
+    private RouterError explainAbsence(ShardToken token) {
+        long ledgerEpoch = token.points().stream()
+                .mapToLong(directory.getHistory(token.shard())::findLosingEpoch)
+                .max()
+                .orElse(0);
+        return ledgerEpoch == 0
+                ? RouterError.createInvalidToken(token.shard())
+                : RouterError.createTokenLost(token.shard(), ledgerEpoch);
     }
 
     private void checkToken(ShardToken token, Consumer<Boolean> onVerdict) {

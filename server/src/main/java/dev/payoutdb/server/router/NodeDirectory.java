@@ -39,7 +39,7 @@ final class NodeDirectory {
     private static final class ShardEntry {
         List<NodeState> nodes = List.of();
         long epoch;
-        int originFingerprint;
+        final KnownHistory history = new KnownHistory();
         String primaryName = "";
 
         @Nullable
@@ -213,7 +213,13 @@ final class NodeDirectory {
     private long sendStatusQuery(int shard, String path, StatusQuery query) {
         long requestId = requestIds.takeId();
         Envelope.Builder envelope = Envelope.newBuilder().setShard(shard).setRequestId(requestId);
-        environment.network().send(path, envelope.setStatusQuery(query).build());
+        environment
+                .network()
+                .send(
+                        path,
+                        envelope.setStatusQuery(query.toBuilder()
+                                        .setIncludeHistory(getHistory(shard).isMissing()))
+                                .build());
         return requestId;
     }
 
@@ -242,8 +248,8 @@ final class NodeDirectory {
         boolean becamePrimary = status.getRole() == NodeStatus.Role.PRIMARY && !node.hasRole(NodeStatus.Role.PRIMARY);
         node.recordStatus(status, requestId, loop.nanoTime(), loop.monotonicMillis());
         ShardEntry entry = shards.get(node.shard);
-        if (status.hasPrimaryStatus()) {
-            entry.originFingerprint = status.getOriginFingerprint();
+        if (status.hasPrimaryStatus() && status.getEpoch() >= entry.epoch) {
+            entry.history.observePrimary(status);
         }
         boolean newEpoch =
                 status.getEpoch() > entry.epoch && !status.getPrimary().isEmpty();
@@ -350,9 +356,8 @@ final class NodeDirectory {
         return shards.get(shard).epoch;
     }
 
-    /** Returns the origin fingerprint that a primary of {@code shard} has last reported, or 0. */
-    int getOriginFingerprint(int shard) {
-        return shards.get(shard).originFingerprint;
+    KnownHistory getHistory(int shard) {
+        return shards.get(shard).history;
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
@@ -111,7 +112,7 @@ final class ReadCache {
         }
         // Only a node knows whether a record of an earlier epoch survived.
         for (LogPoint point : read.tokenPoints) {
-            if (point.getEpoch() != result.getCurrentEpoch()
+            if (!new Epoch(result.getCurrentEpoch(), result.getCurrentEpochId()).matchesToken(point)
                     || point.getPosition() > result.getCurrentPosition()
                     || !ShardRead.matchesOrigin(point, result.getOriginFingerprint())) {
                 return false;

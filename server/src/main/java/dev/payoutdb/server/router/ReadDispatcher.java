@@ -118,10 +118,9 @@ final class ReadDispatcher {
                         && directory.findResponsivePrimary(shard) != null);
     }
 
-    /** Returns whether one of {@code tokenPoints} seems to be of an earlier cluster. A node has the verdict. */
-    boolean isOfOtherOrigin(int shard, List<LogPoint> tokenPoints) {
-        return !tokenPoints.stream()
-                .allMatch(point -> ShardRead.matchesOrigin(point, directory.getOriginFingerprint(shard)));
+    /** Returns false if one of {@code tokenPoints} may be lost, or of an earlier cluster. A node then has the verdict. */
+    boolean isInKnownHistory(int shard, List<LogPoint> tokenPoints) {
+        return tokenPoints.stream().allMatch(directory.getHistory(shard)::contains);
     }
 
     void submit(ShardRead read) {

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * @param outcomeUnknown a write or an operator action may have been committed; otherwise it certainly was not
  * @param retryAfterMs the jittered delay before a retry; positive for refusals, and 0 where a retry cannot help
  * @param field the request field at fault, or empty
- * @param ledgerId for {@link ErrorCode#TOKEN_LOST}, the ledger of the forced failover; otherwise empty
+ * @param ledgerId for {@link ErrorCode#TOKEN_LOST}, the ledger of the epoch that started without the record; otherwise empty
  * @param blocker why the shard's state does not permit the request, if that is the cause
  */
 public record RouterError(
@@ -76,8 +76,9 @@ public record RouterError(
 
     static RouterError createTokenLost(int shard, long ledgerEpoch) {
         String ledgerId = "s" + shard + "-e" + ledgerEpoch;
-        String message = "A forced failover discarded a record that this session has seen. See gap ledger " + ledgerId
-                + ", and continue without the token.";
+        String message =
+                "A forced failover or a start from old disks discarded a record that this session has seen. See gap ledger "
+                        + ledgerId + ", and continue without the token.";
         return new RouterError(ErrorCode.TOKEN_LOST, message, false, 0, "", ledgerId, Blocker.NO_BLOCKER);
     }
 

@@ -97,9 +97,12 @@ public final class DataLossBudget {
             if (recovery.targetPosition == NOT_RESTARTED) {
                 recovery.targetPosition = history.getCommittedPosition();
             }
-            // A node whose records a forced failover discarded has no copy of the shard, whatever its position.
+            // A node whose records a forced failover or a rollback discarded has no copy of the shard, whatever its
+            // position.
             LogPoint durable = envelope.getFollowerReport().getDurable();
-            return durable.getPosition() >= recovery.targetPosition && !history.isDiscarded(durable);
+            return durable.getPosition() >= recovery.targetPosition
+                    && !history.isDiscarded(durable)
+                    && !history.isRolledBack(durable);
         }
         return false;
     }

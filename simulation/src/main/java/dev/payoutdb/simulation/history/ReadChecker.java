@@ -34,6 +34,8 @@ public final class ReadChecker {
     private final ShardMap shardMap;
     private final Map<PayoutVersion, StoredPayout> shownPayouts = new HashMap<>();
 
+    private boolean forbidsRolledBackTokens;
+
     /** What one request demands. */
     public record Demand(ReadOptions options, long arrivalNanos) {}
 
@@ -167,6 +169,29 @@ public final class ReadChecker {
                         .map(point -> point.toBuilder().clearOriginFingerprint().build())
                         .anyMatch(point -> monitor.getHistory(shard).isDiscarded(point)
                                 || monitor.getHistory(shard).mayBeRolledBack(point)));
+    }
+
+    /** Demands from now on that no answer accepts a rolled-back token. Every node that starts later can learn of the rollback first. */
+    public void forbidRolledBackTokens() {
+        forbidsRolledBackTokens = true;
+    }
+
+    /** Checks that the token of an answered request is not rolled back on the shard of {@code accountId}, or on any if that is null. */
+    public void checkTokenAccepted(@Nullable String accountId, Demand demand) {
+        SessionToken token = demand.options().token();
+        for (int shard = 0; forbidsRolledBackTokens && shard < shardMap.shardCount(); shard++) {
+            ShardHistory history = monitor.getHistory(shard);
+            verify(
+                    (accountId != null && shardMap.getAccountShard(accountId) != shard)
+                            || token.getPoints(shard).stream()
+                                    .noneMatch(point -> history.isRolledBack(point.toBuilder()
+                                            .clearOriginFingerprint()
+                                            .build())),
+                    "lost-token-accepted",
+                    "token=%s got an answer, although shard=%s has lost its record",
+                    token,
+                    shard);
+        }
     }
 
     /** Returns false if a forced failover has discarded {@code version} while its reply was on the way. */

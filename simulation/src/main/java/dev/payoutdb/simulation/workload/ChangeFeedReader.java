@@ -50,6 +50,7 @@ public final class ChangeFeedReader {
                 .forEach(payout -> knownPayouts.put(payout.getEvidence().getIdempotencyKey(), payout));
         cursor = ChangeListing.newBuilder()
                 .setEpoch(page.getApplied().getEpoch())
+                .setEpochId(page.getApplied().getEpochId())
                 .setAfterIndex(page.getNextPosition())
                 .build();
     }

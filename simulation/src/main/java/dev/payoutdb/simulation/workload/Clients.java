@@ -59,4 +59,8 @@ public final class Clients {
             }
         }
     }
+
+    public ReadChecker getReadChecker() {
+        return readChecker;
+    }
 }

@@ -180,9 +180,13 @@ public final class Operator {
     public void forceFailover(
             Machine node, String witnessGroup, List<String> lostWitnesses, Consumer<AdminResult> onResult) {
         cluster.getWorld().trace().recordEvent("request.forced-failover", node.getName(), lostWitnesses);
+        // After a rollback, a node can know a later epoch than the committed log has, and an operator sees that one.
+        long knownEpoch = node.isRunning() ? node.getNode().getKnownEpoch() : 0;
+        PromotionRequest.Builder promotion = createPromotion(node.getSpec().shard());
         sendFailover(
                 node,
-                createPromotion(node.getSpec().shard())
+                promotion
+                        .setExpectedEpoch(Math.max(promotion.getExpectedEpoch(), knownEpoch))
                         .setForce(true)
                         .setWitnessGroup(witnessGroup)
                         .addAllLostWitnesses(lostWitnesses),

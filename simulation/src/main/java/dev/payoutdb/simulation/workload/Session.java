@@ -90,6 +90,8 @@ public final class Session {
                             clients.writes.recordSuccess(attempts.get(index), written);
                             checker.checkShownPayout(written.payout(), response.token());
                             checkReplay(written.payout(), demand);
+                            checker.checkTokenAccepted(
+                                    written.payout().getEvidence().getAccountId(), demand);
                         }
                         case Result.Failure<WrittenPayout>(RouterError error) ->
                             clients.writes.recordFailure(attempts.get(index), error);
@@ -135,6 +137,7 @@ public final class Session {
                     if (checkResult("read", accountId, response.result(), demand)) {
                         StoredAccount shown =
                                 Results.findValue(response.result()).orElse(StoredAccount.getDefaultInstance());
+                        checker.checkTokenAccepted(accountId, demand);
                         checker.checkAccountRead(accountId, shown, response.token(), demand);
                     }
                     acceptToken(demand, response.token());
@@ -205,7 +208,12 @@ public final class Session {
         StoredPayout shown = Results.findValue(result).orElse(null);
         if (shown != null) {
             verify(shown.getEvidence().getIdempotencyKey().equals(key), "other-key-shown", "key=%s got %s", key, shown);
+            checker.checkTokenAccepted(shown.getEvidence().getAccountId(), demand);
             checker.checkShownPayout(shown, replyToken);
+        } else if (accountId != null
+                || clients.cluster.getShards().stream()
+                        .allMatch(shard -> clients.cluster.getModel(shard).findClaim(key) == null)) {
+            checker.checkTokenAccepted(accountId, demand);
         }
         PayoutModel payout = clients.cluster.getMonitor().findPayout(key);
         if (accountId == null

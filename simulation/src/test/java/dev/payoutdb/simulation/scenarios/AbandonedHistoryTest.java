@@ -67,9 +67,14 @@ class AbandonedHistoryTest extends ForcedScenario {
         isolation.remove();
         cluster.runFor(OBSERVATION_MS);
 
-        assertThat(replies).isEmpty();
+        assertThat(replies).isNotEmpty();
+        assertThat(westReplica.getNode().getStatus().getStalenessMs()).isGreaterThan(2 * OBSERVATION_MS);
+
         fetches.remove();
-        runUntil("the primary answers a probe", () -> !replies.isEmpty());
+        runUntil(
+                "the replica has a new proof",
+                () -> westReplica.getNode().getStatus().hasStalenessMs()
+                        && westReplica.getNode().getStatus().getStalenessMs() < 1_000);
         assertThat(countPath("fetch.diverged")).isPositive();
         operator.setOutboxPaused(0, false);
     }
@@ -103,7 +108,7 @@ class AbandonedHistoryTest extends ForcedScenario {
         startOtherMachines();
         List<String> abandonedKeys = writePayouts(ABANDONED_PAYOUT_COUNT);
         cluster.runFor(2_000);
-        // The monitor cannot open a log with rolled-back records, so the replica keeps running.
+
         isolation = isolate(westReplica);
         image.restoreDisks();
         startOtherMachines();

@@ -4,29 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
+import dev.payoutdb.simulation.workload.Session;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three witnesses start from old disks, and nodes have later records. */
-class OldWitnessDisksTest extends Scenario {
-    /** False if the run ends with a violation, so that the final audit would fail too. */
-    private boolean isAuditable = true;
-
-    @Override
-    @AfterEach
-    void auditFinalState() {
-        if (isAuditable) {
-            super.auditFinalState();
-        }
-    }
-
+class OldWitnessDisksTest extends ForcedScenario {
     @SeededTest
     void reportsOldWitnessDisksAndContinuesWithTheCurrentOnes(long seed) {
         start(seed);
@@ -69,31 +59,34 @@ class OldWitnessDisksTest extends Scenario {
         });
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A node with an epoch that the coordinators lack may have an abandoned history",
-            withExceptions = AssertionError.class)
-    void promotesNoOldNodeOverOldWitnessesAndCoordinators() {
-        runSetUp(() -> {
-            start(2);
-            cluster.getMachines().forEach(Machine::cutPower);
-            List<Machine> machines = cluster.getOtherMachines(List.of(firstPrimary, standby));
-            Map<Machine, Machine.DiskImage> oldDisks = new LinkedHashMap<>();
-            machines.forEach(machine -> oldDisks.put(machine, machine.copyDisk()));
-            awaitPromotionAfter(cluster::healAll);
-            awaitSignOff();
-            writePayout();
-            cluster.runFor(OBSERVATION_MS);
-            cluster.getMachines().forEach(Machine::cutPower);
-            oldDisks.forEach(Machine::restoreDisk);
-        });
-        isAuditable = false;
+    @SeededTest
+    void promotesNoOldNodeOverOldWitnessesAndCoordinators(long seed) {
+        start(seed);
+        ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(standby)));
+        awaitPromotionAfter(cluster::healAll);
+        awaitSignOff();
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        Session session = createSession();
+        String key = write(session, createRequest());
+        cluster.runFor(OBSERVATION_MS);
+        standby.cutPower();
+        image.restoreDisks();
 
         cluster.healAll();
         cluster.runFor(TIMEOUT_MS);
 
+        assertThat(getModel().getEpoch()).isEqualTo(1);
         assertThat(eastReplica.listConditions())
-                .anySatisfy(condition -> assertThat(condition.getMessage()).contains("old disks"));
+                .anySatisfy(condition -> assertThat(condition.getMessage()).contains("old disks", standby.getName()));
+
+        operator.forceFailoverAsAdvised(standby, ClusterConfig.MAIN_WITNESS_GROUP);
+        runUntil("the forced epoch starts", () -> getNewestLedger().isForced());
+        // Running gateways and routers may know any epoch of the lost history.
+        assertThat(getModel().getEpoch()).isGreaterThan(1_000_000_000);
+        confirmAndSignOff();
+        assertThat(tryRead(session, key, NO_BUDGET)).isInstanceOf(Result.Success.class);
+        awaitState(key, PayoutState.PAID);
     }
 
     /** The replica stops with the copy of the witnesses' disks, so their old logs continue its own. */

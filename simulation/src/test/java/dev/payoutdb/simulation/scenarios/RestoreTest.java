@@ -244,7 +244,9 @@ class RestoreTest extends ForcedScenario {
 
     @SeededTest
     void detectsOldDisksByAFollowerThatKeptItsOwn(long seed) {
-        restoreAllButOneReplica(seed, new ClusterConfig());
+        PacketFilter reports = restoreAllButOneReplica(seed, new ClusterConfig());
+        runUntil("a new epoch starts", () -> getModel().getEpoch() > 1);
+        reports.remove();
 
         awaitRestoreEpochs();
         confirmAndSignOff();
@@ -253,9 +255,9 @@ class RestoreTest extends ForcedScenario {
     @SeededTest
     void detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan(long seed) {
         // With a lag bound, the first scan confirms nothing, so the report would not be late.
-        restoreAllButOneReplica(
+        PacketFilter reports = restoreAllButOneReplica(
                 seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
-        PacketFilter reports = network.dropPackets(matchFrom(eastReplica, MessageCase.FOLLOWER_REPORT));
+
         List<Packet> scanPages =
                 recordPackets(packet -> packet.envelope().getReceiptPage().hasLogCursor());
         runUntil("the receipt log is read", () -> !scanPages.isEmpty());
@@ -266,7 +268,8 @@ class RestoreTest extends ForcedScenario {
         confirmAndSignOff();
     }
 
-    private void restoreAllButOneReplica(long seed, ClusterConfig config) {
+    /** Returns the filter of the replica's reports, with which no old node would be promoted. */
+    private PacketFilter restoreAllButOneReplica(long seed, ClusterConfig config) {
         start(seed, config);
         ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(eastReplica)));
         awaitPromotionAfter(cluster::healAll);
@@ -275,6 +278,7 @@ class RestoreTest extends ForcedScenario {
         cluster.runFor(1_000);
         image.restoreDisks();
         cluster.healAll();
+        return network.dropPackets(matchFrom(eastReplica, MessageCase.FOLLOWER_REPORT));
     }
 
     @SeededTest

@@ -1,7 +1,9 @@
 package dev.payoutdb.server.node.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.payout.ListingPlan;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
@@ -231,21 +233,32 @@ public final class AdminListings {
                 .setMoreChanges(!state.getChanges().scanChanges(index, 1).isEmpty());
     }
 
-    /** Moves a cursor back to where this log diverges from the one that it was read from, after a forced failover. */
+    /** Moves a cursor back to where this log diverges from the one that it was read from, after a forced failover or a rollback. */
     private long findSurvivingIndex(ChangeListing listing) {
         Ledger origin = state.getLedgers().find(listing.getEpoch());
         // After an undeclared restore, the lost history may have used the same epoch.
-        boolean isEpochLost = origin == null || origin.getSupersedingEpoch() != 0;
+        boolean isEpochUnknown =
+                origin == null || (listing.getEpochId() != Epoch.NO_ID && listing.getEpochId() != origin.getEpochId());
+        boolean isEpochLost = isEpochUnknown || requireNonNull(origin).getSupersedingEpoch() != 0;
         long sharedPosition = isEpochLost ? 0 : state.getApplied().getPosition();
         boolean mayHaveLostRecords = isEpochLost;
         for (Ledger ledger : state.getLedgers().getAll()) {
             if (ledger.getEpoch() > listing.getEpoch()) {
-                mayHaveLostRecords |= ledger.isForced();
+                mayHaveLostRecords |= ledger.isForced()
+                        || (ledger.mayFollowLostRecords()
+                                && listing.getAfterIndex() > ChangeIndex.getEndIndex(ledger.getEndPosition()));
                 sharedPosition = Math.min(sharedPosition, ledger.getEndPosition());
             } else if (isEpochLost && ledger.getSupersedingEpoch() == 0) {
                 // The lost epoch may have begun anywhere in the last epoch before it.
                 sharedPosition = ledger.getEndPosition();
             }
+        }
+        if (isEpochUnknown && !state.getLedgers().hasForcedLedgerAfter(listing.getEpoch())) {
+            // The rollback was not detected, so it may precede any epoch that assumed current disks.
+            sharedPosition = state.getLedgers().getAll().stream()
+                    .filter(Ledger::mayFollowLostRecords)
+                    .mapToLong(Ledger::getEndPosition)
+                    .reduce(sharedPosition, Math::min);
         }
         if (mayHaveLostRecords) {
             // A lost change makes a payout owed again, and the reader may have skipped its earlier entries.

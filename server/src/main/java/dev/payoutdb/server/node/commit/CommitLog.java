@@ -110,9 +110,9 @@ public final class CommitLog implements StateListener {
         return epoch.number();
     }
 
-    /** Returns whether {@code point} is a record of this epoch, which may be uncommitted. */
+    /** Returns whether a token's {@code point} is a record of this epoch, which may be uncommitted. */
     public boolean hasAppended(LogPoint point) {
-        return Epoch.of(point).equals(epoch) && point.getPosition() <= endPosition;
+        return epoch.matchesToken(point) && point.getPosition() <= endPosition;
     }
 
     public CommitTimes getCommitTimes() {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.WitnessStatus;
@@ -50,6 +51,13 @@ final class CandidacyPreconditions {
                 "node=%s has committed position=%d, but the witnesses' logs end at position=%d, so they seem to run on old disks"
                         .formatted(node, committedPosition, witnessEndPosition),
                 "Keep the nodes running with their data. Stop the witnesses, and start them on their current disks. Only if those are lost, start every node of the shard, because a stopped one may have later payouts, and force a failover if this stays. See 'Damaged and foreign data' in the runbook.");
+    }
+
+    void reportFork(LogPoint committed) {
+        recordBlocker(
+                "its log up to epoch=%d position=%d is an abandoned history, which two witnesses contradict"
+                        .formatted(committed.getEpoch(), committed.getPosition()),
+                "Start the shard's other nodes, which have the later payouts. Keep this node's data, and do not force a failover to it while one of them can return.");
     }
 
     void reportUnfinishedForcedEpoch(long forcedEpoch) {

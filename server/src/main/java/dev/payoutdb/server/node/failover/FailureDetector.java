@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
@@ -83,7 +84,7 @@ public final class FailureDetector {
     private final DiskStallProbe diskProbe;
     private final RestoreEpochs restores;
     private final CandidacyPreconditions preconditions;
-    private final CommittedPoints peerPoints;
+    private final PeerHistories peerHistories;
     private final GrantTimeout grantTimeout = new GrantTimeout();
 
     private @Nullable PromotionPlan requestedPlan;
@@ -111,7 +112,7 @@ public final class FailureDetector {
         unsuspectedAtMs = context.getMonotonicMs();
         survey = new Survey(context, scope, this::evaluateSurvey);
         preconditions = new CandidacyPreconditions(context);
-        peerPoints = new CommittedPoints(context);
+        peerHistories = new PeerHistories(context);
         catchUp = new CatchUp(context);
         diskProbe = new DiskStallProbe(context, scope);
         scope.onClose(catchUp::stop);
@@ -176,7 +177,7 @@ public final class FailureDetector {
     /** Takes in the report that another follower sends to all nodes while it suspects the primary. */
     public void receiveFollowerReport(String node, FollowerReport report) {
 
-        peerPoints.recordReport(node, report);
+        peerHistories.recordReport(node, report);
     }
 
     /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
@@ -237,7 +238,7 @@ public final class FailureDetector {
         dropExpiredRequest();
         if (!isPrimarySuspected()) {
             unsuspectedAtMs = context.getMonotonicMs();
-            peerPoints.clearPoints();
+            peerHistories.clearHistories();
         }
         if (requestedPlan != null || isPreparing() || isPrimarySuspected()) {
             survey.poll();
@@ -250,12 +251,12 @@ public final class FailureDetector {
     private void evaluateSurvey() {
         dropExpiredRequest();
         List<WitnessStatus> statuses = survey.getStatuses();
-        if (statuses.stream()
-                        .anyMatch(status -> LogSummaries.getEpochAt(
-                                        status.getLog(), status.getLog().getEndPosition())
-                                > requestedEpoch)
-                && requestedPlan != null
-                && !requestedPlan.isForced()) {
+        if (host.suspectsPrimary()) {
+            context.forkDetector().observeWitnesses(context.describeHistory(), listWitnessLogs(statuses));
+        }
+        if (requestedPlan != null
+                && !requestedPlan.isForced()
+                && statuses.stream().anyMatch(this::showsSuccessor)) {
             requestedPlan = null;
         }
         // A repeated request must not force a second failover. One whose first never committed is still needed.
@@ -292,7 +293,7 @@ public final class FailureDetector {
             behindSinceMs = behindEvidence ? behindSinceMs : context.getMonotonicMs();
             behindEvidence = !LogSummaries.contains(evidence, context.getCommitted());
             if (behindEvidence) {
-                warnBehindEvidence(evidence);
+                warnBehindEvidence(evidence, statuses);
                 return;
             }
         }
@@ -309,6 +310,13 @@ public final class FailureDetector {
             challengedEpoch = survey.getHighestPromise().getEpoch();
             host.startElection(createInputs(plan, statuses));
         }
+    }
+
+    /** A witness that has returned with an abandoned history may have a higher epoch number, but no successor of the requested epoch. */
+    private boolean showsSuccessor(WitnessStatus status) {
+        return LogSummaries.getEnd(status.getLog()).getEpoch() > requestedEpoch
+                && (status.getReadmitted()
+                        || Ancestry.compare(context.getCommitted(), status.getLog()) == Ancestry.ANCESTOR);
     }
 
     private boolean isWitnessGroupKnown() {
@@ -328,19 +336,31 @@ public final class FailureDetector {
             return false;
         }
         LogSummary evidence = SealQuorum.selectEvidence(statuses, survey.getForcedEpoch());
-        Optional<Map.Entry<String, LogPoint>> nodeAhead =
-                peerPoints.findNodeAheadOf(evidence, survey.getHighestEpoch());
+        Optional<Map.Entry<String, LogSummary>> nodeAhead =
+                peerHistories.findNodeAheadOf(evidence, listWitnessLogs(statuses));
         nodeAhead.ifPresent(entry -> preconditions.reportOldWitnessDisks(
-                evidence.getEndPosition(), entry.getKey(), entry.getValue().getPosition()));
-        return nodeAhead.isPresent() || peerPoints.awaitsReports(context.getMonotonicMs() - unsuspectedAtMs);
+                evidence.getEndPosition(), entry.getKey(), entry.getValue().getEndPosition()));
+        return nodeAhead.isPresent() || peerHistories.awaitsReports(context.getMonotonicMs() - unsuspectedAtMs);
     }
 
-    private void warnBehindEvidence(LogSummary evidence) {
+    /** Returns the logs of {@code statuses} that no forced failover has abandoned. */
+    private List<LogSummary> listWitnessLogs(List<WitnessStatus> statuses) {
+        long forcedEpoch = survey.getForcedEpoch();
+        return statuses.stream()
+                .filter(status -> SealQuorum.isCurrent(status, forcedEpoch))
+                .map(WitnessStatus::getLog)
+                .toList();
+    }
+
+    private void warnBehindEvidence(LogSummary evidence, List<WitnessStatus> statuses) {
         if (context.getMonotonicMs() - behindSinceMs < WARNING_DELAY_MS
                 || context.getState().getHeader().hasRestoredFrom()) {
             return;
         }
-        if (host.suspectsPrimary() && CommittedPoints.isAheadOf(context.getCommitted(), evidence)) {
+        if (host.suspectsPrimary() && context.forkDetector().isForked()) {
+            preconditions.reportFork(context.getCommitted());
+        } else if (host.suspectsPrimary()
+                && PeerHistories.isAheadOf(context.describeHistory(), evidence, listWitnessLogs(statuses))) {
             preconditions.reportOldWitnessDisks(
                     evidence.getEndPosition(),
                     context.getName(),
@@ -458,7 +478,14 @@ public final class FailureDetector {
     }
 
     private Candidacy.Inputs createInputs(PromotionPlan plan, List<WitnessStatus> statuses) {
-        long epoch = restores.selectEpoch(survey.getHighestEpoch(), plan);
+        long committedEpoch = Math.max(context.getCommitted().getEpoch(), peerHistories.getHighestEpoch());
+        long issuedEpoch = Math.max(
+                survey.getRecord().getGrant().getEpoch(),
+                survey.getHighestPromise().getEpoch());
+        long epoch = restores.selectEpoch(
+                Math.max(survey.getHighestEpoch(), plan.isForced() ? committedEpoch : 0),
+                committedEpoch > issuedEpoch,
+                plan);
         ShardRecord previous = survey.getRecord();
         checkState(
                 epoch > context.getState().getApplied().getEpoch(),

@@ -1,9 +1,12 @@
 package dev.payoutdb.server.node.failover;
 
+import com.google.common.collect.Maps;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.server.node.shard.ForkDetector;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,12 +23,27 @@ final class ForcedSelection {
     private final List<LogSummary> committedLogs;
     private final LogSummary selected;
 
+    /** This node's committed history, if two witnesses contradict it. */
+    private final Optional<LogSummary> ownFork;
+
     /** {@code statuses} and {@code nodeLogs} are the answers of the witnesses and of the other nodes, by name. */
-    ForcedSelection(ShardContext context, Map<String, WitnessStatus> statuses, Map<String, LogSummary> nodeLogs) {
+    ForcedSelection(ShardContext context, Map<String, WitnessStatus> statuses, Map<String, LogSummary> allNodeLogs) {
         this.context = context;
-        this.nodeLogs = nodeLogs;
+
         LogSummary ownLog = context.getLog().getSummary();
         sources = new ArrayList<>(listSources(statuses));
+        List<LogSummary> witnessLogs = statuses.entrySet().stream()
+                .filter(entry ->
+                        sources.stream().anyMatch(source -> source.name().equals(entry.getKey())))
+                .map(entry -> entry.getValue().getLog())
+                .toList();
+        // A fork can have the highest epoch number and the longest log. It is neither copied, nor a reason to refuse.
+        nodeLogs = Maps.filterValues(
+                allNodeLogs,
+                log -> !log.getForked()
+                        && !ForkDetector.isContradicted(truncateLog(log, log.getCommittedPosition()), witnessLogs));
+        ownFork = Optional.of(context.describeHistory())
+                .filter(history -> ForkDetector.isContradicted(history, witnessLogs));
         // A witness may not know of a commit that it took part in.
         committedLogs =
                 new ArrayList<>(sources.stream().map(CopyPlan.Source::log).toList());
@@ -97,10 +115,13 @@ final class ForcedSelection {
         return sources;
     }
 
-    /** Returns whether {@code log} has later records than the selection. Epoch starts at its end hold no payout. */
+    /** Returns whether {@code log} has later records than the selection, which a fork cannot rank. Epoch starts at its end hold no payout. */
     private boolean omitsRecordsOf(LogSummary log) {
-        return LogSummaries.BY_END.compare(stripEpochStarts(log, List.of()), stripEpochStarts(selected, committedLogs))
-                > 0;
+        return ownFork.filter(history -> Ancestry.compare(history, log) == Ancestry.FORK)
+                        .isPresent()
+                || LogSummaries.BY_END.compare(
+                                stripEpochStarts(log, List.of()), stripEpochStarts(selected, committedLogs))
+                        > 0;
     }
 
     /** Returns an explanation for the operator if the selection omits the records of a node. */

@@ -88,10 +88,13 @@ final class RestoreEpochs {
 
     /**
      * Returns the epoch after {@code highestEpoch}. A restore takes the Unix time in seconds, which is above every epoch
-     * of a lost history, also of one that an earlier restore began.
+     * of a lost history, also of one that an earlier restore began. So does a forced failover after a rollback, because running gateways
+     * and routers may know later epochs than any node.
+     *
+     * @param areCoordinatorsOld whether a node has committed an epoch that neither the coordinators nor the witnesses know
      */
-    long selectEpoch(long highestEpoch, PromotionPlan plan) {
-        return findRestore(plan).isPresent()
+    long selectEpoch(long highestEpoch, boolean areCoordinatorsOld, PromotionPlan plan) {
+        return findRestore(plan).isPresent() || (areCoordinatorsOld && plan.isForced())
                 ? Math.max(highestEpoch + 1, TimeUnit.MILLISECONDS.toSeconds(context.getWallClockMs()))
                 : highestEpoch + 1;
     }

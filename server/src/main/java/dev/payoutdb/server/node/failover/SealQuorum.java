@@ -5,7 +5,6 @@ import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -57,14 +56,20 @@ final class SealQuorum {
     }
 
     /**
-     * Returns the evidence with the highest (epoch, position) among {@code statuses}, which must be sufficient. It reaches as far back as any of their logs, because witnesses trim at different positions.
+     * Returns the evidence with the highest (epoch, position) among {@code statuses}, which must be sufficient. Two readmitted witnesses have every committed record, so a third that may have returned with an abandoned history is not ranked. It reaches as far back as any of their logs, because witnesses trim at different positions.
      */
     static LogSummary selectEvidence(Collection<WitnessStatus> statuses, long forcedEpoch) {
-        List<LogSummary> logs = statuses.stream()
+        List<WitnessStatus> current = statuses.stream()
                 .filter(status -> isCurrent(status, forcedEpoch))
-                .map(WitnessStatus::getLog)
                 .toList();
-        return extendBackward(Collections.max(logs, LogSummaries.BY_END), logs);
+        boolean ranksAll = !hasTwoReadmitted(current);
+        LogSummary selected = current.stream()
+                .filter(status -> ranksAll || status.getReadmitted())
+                .map(WitnessStatus::getLog)
+                .max(LogSummaries.BY_END)
+                .orElseThrow();
+        return extendBackward(
+                selected, current.stream().map(WitnessStatus::getLog).toList());
     }
 
     /** Returns {@code selected} with the earlier records that {@code logs} have without a gap. */

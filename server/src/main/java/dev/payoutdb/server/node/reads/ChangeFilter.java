@@ -1,7 +1,7 @@
 package dev.payoutdb.server.node.reads;
 
 import com.google.common.primitives.ImmutableIntArray;
-import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.ChangePage;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadQuery;
@@ -27,6 +27,7 @@ final class ChangeFilter {
     static final int MAX_HASH_COUNT = 1_000_000;
 
     private static final long LIVE_WITHIN_MS = 2_500;
+    private static final Epoch NO_EPOCH = new Epoch(0, Epoch.NO_ID);
 
     /** Hashes to examine once {@code endPosition} is applied. Each hash of the filter is in exactly one page. */
     private record Page(long endPosition, ImmutableIntArray hashes) {}
@@ -37,7 +38,7 @@ final class ChangeFilter {
     private final Int2LongOpenHashMap positionsByHash = new Int2LongOpenHashMap();
 
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
-    private long epoch;
+    private Epoch epoch = NO_EPOCH;
     private long coveredPosition;
 
     ChangeFilter(StateView state, HiddenPauseClock clock) {
@@ -50,7 +51,7 @@ final class ChangeFilter {
     LogPoint findResumePoint() {
         discardApplied();
         return state.permits(ShardOperation.READ_ROWS) && positionsByHash.size() < MAX_HASH_COUNT
-                ? Protos.createPoint(epoch, getKnownPosition())
+                ? epoch.createPoint(getKnownPosition())
                 : null;
     }
 
@@ -61,7 +62,7 @@ final class ChangeFilter {
     /** Adds the page of a reply to the probe of {@code probeTimestamp}. Returns whether a further page is needed. */
     boolean addPage(ChangePage page, LogPoint committed, long probeTimestamp) {
         discardApplied();
-        if (committed.getEpoch() != epoch || page.getAfterPosition() > getKnownPosition()) {
+        if (!Epoch.of(committed).equals(epoch) || page.getAfterPosition() > getKnownPosition()) {
             return false;
         }
         long endPosition = page.getEndPosition();
@@ -93,9 +94,9 @@ final class ChangeFilter {
     /** Forgets the changes that the state has applied. */
     void discardApplied() {
         LogPoint applied = state.getApplied();
-        if (applied.getEpoch() != epoch) {
+        if (!Epoch.of(applied).equals(epoch)) {
             clear();
-            epoch = applied.getEpoch();
+            epoch = Epoch.of(applied);
         }
         while (!pages.isEmpty() && pages.getFirst().endPosition() <= applied.getPosition()) {
             ImmutableIntArray.Builder changedAgain = ImmutableIntArray.builder();
@@ -119,13 +120,13 @@ final class ChangeFilter {
         positionsByHash.clear();
         positionsByHash.trim();
         pages.clear();
-        epoch = 0;
+        epoch = NO_EPOCH;
         coveredPosition = 0;
     }
 
     /** Returns whether the rows that {@code query} reads are the same at the covered position as in the state. */
     boolean isUnchanged(ReadQuery query) {
-        if (!coveredTime.isKnown() || state.getApplied().getEpoch() != epoch) {
+        if (!coveredTime.isKnown() || !Epoch.of(state.getApplied()).equals(epoch)) {
             return false;
         }
         return switch (query.getKind()) {
@@ -136,7 +137,7 @@ final class ChangeFilter {
     }
 
     boolean covers(LogPoint point) {
-        return point.getEpoch() == epoch && point.getPosition() <= coveredPosition;
+        return epoch.matchesToken(point) && point.getPosition() <= coveredPosition;
     }
 
     long getCoveredPosition() {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.reads;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
@@ -50,7 +51,7 @@ final class ReadEvaluator {
 
     /** Returns the result of {@code read}, or null if it should wait. */
     ReadResult.@Nullable Builder evaluate(PendingRead read, long nowNanos) {
-        TokenCheck tokenCheck = checkToken(read.query);
+        TokenCheck tokenCheck = checkToken(read);
         return switch (selectVerdict(read, tokenCheck, nowNanos)) {
             case WAIT -> null;
             case REFUSE -> createRefusal(read.query, tokenCheck);
@@ -66,12 +67,12 @@ final class ReadEvaluator {
 
     /** Returns whether {@link #evaluate} would return null, without reading any row. */
     boolean shouldWait(PendingRead read, long nowNanos) {
-        return selectVerdict(read, checkToken(read.query), nowNanos) == Verdict.WAIT;
+        return selectVerdict(read, checkToken(read), nowNanos) == Verdict.WAIT;
     }
 
     /** Starts what a waiting {@code read} waits for. */
     void requestProgress(PendingRead read) {
-        boolean reached = checkToken(read.query) instanceof TokenCheck.Reached;
+        boolean reached = checkToken(read) instanceof TokenCheck.Reached;
         boolean unchanged = changes.isUnchanged(read.query);
         if (!reached && unchanged && !isTokenCovered(read.query)) {
             prover.requestProbe(read.arrivalNanos);
@@ -83,13 +84,21 @@ final class ReadEvaluator {
         }
     }
 
-    private TokenCheck checkToken(ReadQuery query) {
+    private TokenCheck checkToken(PendingRead read) {
         TokenCheck combined = new TokenCheck.Reached();
-        for (int index = 0; index < query.getTokenCount(); index++) {
-            TokenCheck check = state.checkToken(query.getToken(index));
+        for (int index = 0; index < read.query.getTokenCount(); index++) {
+            LogPoint entry = read.query.getToken(index);
+            TokenCheck check = state.checkToken(entry);
             switch (check) {
                 case TokenCheck.Lost _, TokenCheck.Invalid _ -> {
-                    return check;
+                    // The entry and this node are on two branches. Only a freshness proof shows which of them is
+                    // abandoned.
+                    if (entry.getEpochId() == Epoch.NO_ID
+                            || prover.getProvenTime().covers(read.arrivalNanos)) {
+                        return check;
+                    }
+                    prover.requestProbe(read.arrivalNanos);
+                    combined = new TokenCheck.NotReached();
                 }
                 case TokenCheck.NotReached _ -> combined = check;
                 case TokenCheck.Reached _ -> {}
@@ -131,12 +140,13 @@ final class ReadEvaluator {
     }
 
     private boolean isAvailable(ReadQuery query) {
-        return switch (query.getKind()) {
-            case TOKEN_ONLY -> true;
-            case CLAIM -> state.permits(ShardOperation.TRUST_ROWS) || state.permits(ShardOperation.READ_ROWS);
-            case PAYOUT, ACCOUNT, ACCOUNT_PAYOUTS -> state.permits(ShardOperation.READ_ROWS);
-            case UNRECOGNIZED -> false;
-        };
+        return host.isHistoryVerified()
+                && switch (query.getKind()) {
+                    case TOKEN_ONLY -> true;
+                    case CLAIM -> state.permits(ShardOperation.TRUST_ROWS) || state.permits(ShardOperation.READ_ROWS);
+                    case PAYOUT, ACCOUNT, ACCOUNT_PAYOUTS -> state.permits(ShardOperation.READ_ROWS);
+                    case UNRECOGNIZED -> false;
+                };
     }
 
     private ReadResult.Builder createRefusal(ReadQuery query, TokenCheck tokenCheck) {
@@ -170,6 +180,8 @@ final class ReadEvaluator {
             return result.setStatus(ReadResult.Status.FOUND)
                     .setOriginFingerprint(state.getOriginFingerprint())
                     .setCurrentEpoch(state.getApplied().getEpoch())
+                    .setCurrentEpochId(state.getApplied().getEpochId())
+                    .setVersionEpochId(state.getEpochId(findHighestVersionEpoch(result)))
                     .setCurrentPosition(currentPosition);
         }
 
@@ -178,6 +190,14 @@ final class ReadEvaluator {
         }
         return result.setStatus(ReadResult.Status.NOT_FOUND)
                 .setMayBeLost(query.getKind() == ReadQuery.Kind.CLAIM && state.hasLostRecords());
+    }
+
+    private static long findHighestVersionEpoch(ReadResult.Builder found) {
+        long epoch = found.getAccount().getVersionEpoch();
+        for (int index = 0; index < found.getPayoutsCount(); index++) {
+            epoch = Math.max(epoch, found.getPayouts(index).getVersionEpoch());
+        }
+        return epoch;
     }
 
     /**

@@ -19,4 +19,9 @@ public interface ReadHost {
 
     /** On a follower, fetches the log without the usual pause, because a read is waiting for it. */
     void expediteReplication();
+
+    /** Returns false while this node's rows may be those of an abandoned history. */
+    default boolean isHistoryVerified() {
+        return true;
+    }
 }

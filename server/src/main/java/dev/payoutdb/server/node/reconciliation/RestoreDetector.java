@@ -10,6 +10,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.protocol.Ancestry;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,10 +72,9 @@ final class RestoreDetector {
     void observeFollower(String follower, FollowerReport report) {
         LogPoint committed = report.getDurable();
         boolean isUnknown = committed.getEpoch() > commitLog.getEpoch()
-                || (committed.getEpoch() == commitLog.getEpoch()
-                        && committed.getPosition() > commitLog.getEndPosition())
-                || state.getLedgers().wasNeverCommitted(committed, state.getApplied())
-                || state.getLedgers().conflictsWith(report.getEpochHistory());
+                || (state.compareHistory(committed, report.getEpochHistory()) == Ancestry.FORK
+                        && committed.getPosition() > 0
+                        && !state.getLedgers().hasForcedLedgerAfter(committed.getEpoch()));
         if (isUnknown) {
             disproveAssumption("node=%s has committed epoch=%d position=%d, which this shard does not know."
                     .formatted(follower, committed.getEpoch(), committed.getPosition()));

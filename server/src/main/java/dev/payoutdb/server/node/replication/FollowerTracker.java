@@ -4,8 +4,8 @@ import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.CopyConfirmation;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochHistory;
-import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
+import dev.payoutdb.core.proto.HistoryVerdict;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.PrimaryHealth;
@@ -14,8 +14,8 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Configuration;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,9 +53,6 @@ public final class FollowerTracker {
     /** For each follower, the oldest observation that it may not have reached yet. */
     private final Map<String, SitePosition> targetPositions = new HashMap<>();
 
-    /** For each follower, the incarnation whose log is known to be free of an abandoned history. */
-    private final Map<String, Long> verifiedIncarnations = new HashMap<>();
-
     private final long startedAtMs;
     private Set<String> lostSites = Set.of();
     private long replicatedPosition;
@@ -82,13 +79,21 @@ public final class FollowerTracker {
                 ANNOUNCE_INTERVAL_MS,
                 () -> context.getPeerNodes().stream()
                         .filter(node -> !isReporting(node))
-                        .forEach(this::sendAnnouncement));
+                        .forEach(node -> sendAnnouncement(node, createAnnouncement())));
         scope.repeat(SITE_POLL_INTERVAL_MS, this::pollLostSites);
     }
 
-    public void receive(String follower, FollowerReport report) {
+    /** Counts {@code report}, and answers it. {@code isFork} is the result of comparing its history with this node's. */
+    public void receive(String follower, FollowerReport report, boolean isFork) {
         recordReport(follower, report);
-        sendAnnouncement(follower);
+        EpochHistory history = report.getEpochHistory();
+        HistoryVerdict verdict = HistoryVerdict.newBuilder()
+                .setIncarnation(report.getIncarnation())
+                .setCommitted(LogSummaries.getEnd(history.getLog()))
+                .setForked(isFork)
+                .build();
+        PrimaryAnnouncement.Builder announcement = createAnnouncement();
+        sendAnnouncement(follower, history.hasLog() ? announcement.setVerdict(verdict) : announcement);
     }
 
     /** Counts {@code report} without announcing this node as the primary. */
@@ -96,34 +101,6 @@ public final class FollowerTracker {
         followers.put(follower, new Progress(report, context.getMonotonicMs()));
         updateTargetPosition(follower);
         updatePositions();
-    }
-
-    /** As {@link #verifyHistory(String, Fetch)}, for a follower that may be too busy to fetch. Position 0 reports nothing. */
-    public void verifyHistory(String follower, FollowerReport report) {
-        if (report.getDurable().getPosition() > 0) {
-            verifyHistory(follower, report.getIncarnation(), report.getDurable(), report.getEpochHistory());
-        }
-    }
-
-    /** Compares the history in {@code fetch} with this node's, which must include its own epoch start. */
-    public void verifyHistory(String follower, Fetch fetch) {
-        verifyHistory(follower, fetch.getIncarnation(), fetch.getCommitted(), fetch.getEpochHistory());
-    }
-
-    private void verifyHistory(String follower, long incarnation, LogPoint committed, EpochHistory history) {
-        LedgerBook ledgers = context.getState().getLedgers();
-        if (ledgers.conflictsWith(history)
-                || ledgers.wasNeverCommitted(committed, context.getState().getApplied())) {
-            verifiedIncarnations.remove(follower);
-        } else if (history.getLastEpoch() >= committed.getEpoch()) {
-            // The hash covers only applied epoch starts, and a restarted node may still be replaying its log.
-            verifiedIncarnations.put(follower, incarnation);
-        }
-    }
-
-    public boolean hasVerifiedHistory(String follower) {
-        Long incarnation = verifiedIncarnations.get(follower);
-        return incarnation != null && incarnation == getReport(follower).getIncarnation();
     }
 
     private void updateTargetPosition(String follower) {
@@ -156,8 +133,8 @@ public final class FollowerTracker {
                         .setPrimaryAnnouncement(createAnnouncement().setCopyConfirmation(confirmation)));
     }
 
-    private void sendAnnouncement(String follower) {
-        context.send(follower, context.createMessage().setPrimaryAnnouncement(createAnnouncement()));
+    private void sendAnnouncement(String follower, PrimaryAnnouncement.Builder announcement) {
+        context.send(follower, context.createMessage().setPrimaryAnnouncement(announcement));
     }
 
     private PrimaryAnnouncement.Builder createAnnouncement() {

@@ -109,7 +109,8 @@ public final class LogFetcher {
                         .setRequestId(requestId)
                         .setFetch(Fetch.newBuilder()
                                 .setCommitted(context.getCommitted())
-                                .setEpochHistory(context.getState().getLedgers().getEpochHistory())
+                                .setEpochHistory(context.createEpochHistory(
+                                        context.forkDetector().isForkProven()))
                                 .setIncarnation(context.messenger().getIncarnation())
                                 .setMaxBytes(isProbe ? 0 : maxBytes)));
         nextFetch = scope.schedule(REPLY_TIMEOUT_MS, () -> sendFetch(true));

@@ -16,8 +16,8 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.StateListener;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.ChunkReadQueue;
 import dev.payoutdb.storage.kv.DamagedStoreException;
@@ -106,12 +106,9 @@ public final class LogServer implements StateListener {
         ShardLog log = context.getLog();
         long committedPosition = log.getCommittedPosition();
         boolean isExpired = context.getMonotonicMs() - held.receivedAtMs() >= FETCH_HOLD_MS;
-        LedgerBook ledgers = context.getState().getLedgers();
-        boolean hasOtherHistory = ledgers.conflictsWith(fetch.getEpochHistory());
-        boolean isDiverged = ledgers.isDiscarded(previous, context.getState().getApplied())
-                || (hasOtherHistory
-                        && ledgers.hasForcedLedgerAfter(fetch.getEpochHistory().getLastEpoch()));
-        if (!isDiverged && hasAbandonedHistory(fetch)) {
+        boolean isFork = context.getState().compareHistory(previous, fetch.getEpochHistory()) == Ancestry.FORK;
+        boolean isDiverged = isFork && context.getState().getLedgers().hasForcedLedgerAfter(previous.getEpoch());
+        if (isFork && !isDiverged && isForkAbandoned(fetch)) {
             reportAbandonedHistory(follower, previous);
             isDiverged = true;
         }
@@ -123,7 +120,8 @@ public final class LogServer implements StateListener {
         }
         // A repair may replace the state that has the bodies of a trimmed log.
         reply.setTrimPosition(mayDiscard ? trimPosition.getAsLong() : 0);
-        boolean isTrimmed = previous.getPosition() < log.getBase().getPosition()
+        boolean isTrimmed = !isFork
+                && previous.getPosition() < log.getBase().getPosition()
                 && previous.getEpoch() <= log.getBase().getEpoch();
         if (isDiverged || isTrimmed) {
             if (!mayDiscard) {
@@ -132,7 +130,10 @@ public final class LogServer implements StateListener {
             reply.setResult(isDiverged ? FetchReply.Result.DIVERGED : FetchReply.Result.SNAPSHOT_REQUIRED);
         } else if (fetch.getMaxBytes() == 0) {
             reply.setResult(FetchReply.Result.CHUNKS);
-        } else if (!hasOtherHistory && previous.getPosition() < committedPosition && log.contains(previous)) {
+        } else if (!isFork
+                && !context.forkDetector().isForked()
+                && previous.getPosition() < committedPosition
+                && log.contains(previous)) {
             reply.setResult(FetchReply.Result.CHUNKS);
             long endPosition = pacer.grantRecords(follower, previous.getPosition());
             if (endPosition == previous.getPosition()) {
@@ -152,16 +153,16 @@ public final class LogServer implements StateListener {
     }
 
     /**
-     * Returns whether the sender of {@code fetch} has committed records that an undetected rollback has lost. While a seal's
-     * assumption is open, it keeps them, because they start a restore epoch.
+     * Returns whether the fork of the sender of {@code fetch} is the one that an undetected rollback has lost, and not this node's.
+     * While a seal's assumption is open, the sender keeps its records, because they start a restore epoch.
      */
-    private boolean hasAbandonedHistory(Fetch fetch) {
-        LedgerBook ledgers = context.getState().getLedgers();
-        return (ledgers.conflictsWith(fetch.getEpochHistory())
-                        || ledgers.wasNeverCommitted(
-                                fetch.getCommitted(), context.getState().getApplied()))
-                && ledgers.findPossibleRestore().isEmpty()
-                // Otherwise this node may be the one with the abandoned history.
+    private boolean isForkAbandoned(Fetch fetch) {
+        // A later epoch may be a forced one that has replaced this primary, unless the witnesses in use have
+        // contradicted it.
+        return (fetch.getCommitted().getEpoch()
+                                <= context.getState().getApplied().getEpoch()
+                        || fetch.getEpochHistory().hasLog())
+                && context.getState().getLedgers().findPossibleRestore().isEmpty()
                 && isConfirmedPrimary.getAsBoolean();
     }
 

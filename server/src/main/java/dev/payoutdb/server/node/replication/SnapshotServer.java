@@ -130,6 +130,7 @@ public final class SnapshotServer implements StateListener {
 
     private Optional<Session> openSession(String reader, SnapshotRead read) {
         if (!isFirstRead(read)
+                || context.forkDetector().isForked()
                 || context.getState().isReloading()
                 || (read.getListsFiles() && store.findDamage().isPresent())) {
             return Optional.empty();

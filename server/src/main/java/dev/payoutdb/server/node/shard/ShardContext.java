@@ -1,7 +1,9 @@
 package dev.payoutdb.server.node.shard;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
@@ -10,6 +12,7 @@ import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.apply.StateMachine;
+import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.LogStore;
@@ -25,6 +28,7 @@ public record ShardContext(
         LogStore logStore,
         StateMachine stateMachine,
         HistoryGuard historyGuard,
+        ForkDetector forkDetector,
         ObserverTable observers,
         LoadCounter loadCounter) {
 
@@ -49,6 +53,20 @@ public record ShardContext(
 
     public LogPoint getCommitted() {
         return getLogPoint(getLog().getCommittedPosition());
+    }
+
+    /** Returns this node's committed history. It reaches back to the first epoch, unless the state is being replaced. */
+    public LogSummary describeHistory() {
+        LogSummary log = getLog().getSummary();
+        LogSummary committed = LogSummaries.sliceLog(log, log.getBase().getPosition(), getLog().getCommittedPosition());
+        return LogSummaries.extendBackward(
+                committed, getState().getLedgers().describeHistory(getState().getApplied()));
+    }
+
+    /** Returns what another node needs to compare histories. Without {@code includesLog}, that one must know the later epochs itself. */
+    public EpochHistory createEpochHistory(boolean includesLog) {
+        EpochHistory history = getState().getLedgers().getEpochHistory();
+        return includesLog ? history.toBuilder().setLog(describeHistory()).build() : history;
     }
 
     public LogPoint getLogPoint(long position) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Blocker;
+import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -31,6 +32,7 @@ import dev.payoutdb.server.node.state.store.ChangeIndex;
 import dev.payoutdb.server.node.state.store.HistoryIndexes;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.state.store.StateLayout;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -186,7 +188,19 @@ public final class ShardState implements StateView {
         boolean isForeign = token.getOriginFingerprint() != 0
                 && token.getEpoch() <= getApplied().getEpoch()
                 && token.getOriginFingerprint() != getOriginFingerprint();
-        return isForeign && !(check instanceof TokenCheck.Lost) ? new TokenCheck.Invalid() : check;
+        boolean isDiscarded = check instanceof TokenCheck.Lost && ledgers.hasForcedLedgerAfter(token.getEpoch());
+        return isForeign && !isDiscarded ? new TokenCheck.Invalid() : check;
+    }
+
+    /** Returns how the history of a node that has committed {@code end} relates to the applied one. */
+    public Ancestry compareHistory(LogPoint end, EpochHistory other) {
+        return ledgers.compareHistory(end, other, getApplied());
+    }
+
+    @Override
+    public int getEpochId(long epoch) {
+        LogPoint applied = getApplied();
+        return epoch == applied.getEpoch() ? applied.getEpochId() : ledgers.getEpochId(epoch);
     }
 
     @Override

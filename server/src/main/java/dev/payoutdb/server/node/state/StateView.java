@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -31,6 +32,11 @@ public interface StateView {
     /** Returns a hash of the shard's first epoch start, which tells this cluster from an earlier one with its ID, or 0 without one. */
     default int getOriginFingerprint() {
         return 0;
+    }
+
+    /** Returns the ID of the applied {@code epoch}. */
+    default int getEpochId(long epoch) {
+        return Epoch.NO_ID;
     }
 
     TokenCheck checkToken(LogPoint token);

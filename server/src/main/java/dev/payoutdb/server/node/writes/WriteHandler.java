@@ -149,6 +149,7 @@ public final class WriteHandler {
                 if (result.getOutcome() == Outcome.INVALID_REPLACEMENT) {
                     result.setApplied(state.getApplied());
                 }
+                result.setVersionEpochId(state.getEpochId(result.getPayout().getVersionEpoch()));
                 reply.addResults(result.setOriginFingerprint(state.getOriginFingerprint()));
             }
             completeRequest(
@@ -286,7 +287,7 @@ public final class WriteHandler {
             case TokenCheck.Reached _ -> null;
             // A follower can apply a commit before its primary does. The answer waits for the log end in any case.
             case TokenCheck.NotReached _ ->
-                token.getEpoch() == commitLog.getEpoch() && token.getPosition() <= commitLog.getEndPosition()
+                commitLog.hasAppended(token)
                         ? null
                         : createResult(Outcome.TOKEN_NOT_REACHED).build();
             case TokenCheck.Lost lost ->

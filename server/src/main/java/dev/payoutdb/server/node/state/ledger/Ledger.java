@@ -29,6 +29,15 @@ public final class Ledger {
     }
 
     /** Returns the epoch that the promotion started, which identifies the ledger in its shard. */
+    /** Returns whether this epoch may have started without committed records, because it was forced or its disks may have been old. */
+    public boolean mayFollowLostRecords() {
+        return isForced() || EpochStarts.assumesCurrentWitnesses(getStart());
+    }
+
+    public int getEpochId() {
+        return row.getEpochId();
+    }
+
     public long getEpoch() {
         return row.getNewEpoch();
     }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredAccount;
@@ -19,6 +21,8 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.store.PositionTable;
 import dev.payoutdb.server.node.state.store.TotalSet;
+import dev.payoutdb.server.protocol.Ancestry;
+import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's ledgers. As each epoch has one, they are also its epoch history. */
@@ -39,7 +44,7 @@ public final class LedgerBook {
     private final Set<Long> changedEpochs = new TreeSet<>();
     public final LedgerRanges ranges = new LedgerRanges();
     public final RecentTotals recentTotals;
-    private final EpochHashes epochHashes = new EpochHashes();
+    private final Lineage lineage = new Lineage();
 
     /** The ledgers that are not signed off. Hot paths look at these alone. */
     private final List<Ledger> openLedgers = new ArrayList<>();
@@ -64,7 +69,7 @@ public final class LedgerBook {
         recentTotals = new RecentTotals(appliedPosition);
         table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
         ledgers.values().forEach(ranges::addLedger);
-        ledgers.values().forEach(epochHashes::addLedger);
+        ledgers.values().forEach(lineage::addLedger);
         ledgers.values().stream().filter(ledger -> !ledger.isSignedOff()).forEach(openLedgers::add);
         ledgers.values().forEach(ledger -> withheldKeys.addAll(ledger.row.getWithheldKeysList()));
         indexWithheldAccounts();
@@ -237,66 +242,88 @@ public final class LedgerBook {
             // The lost history may have used the same epoch and position for another record.
             return new TokenCheck.Lost(superseding.getEpoch());
         }
-        TokenCheck check = classifyPoint(token, applied);
-        return check instanceof TokenCheck.Invalid && findPossibleRestore().isPresent()
-                ? new TokenCheck.NotReached()
-                : check;
+        if (token.getEpoch() > applied.getEpoch()) {
+            return new TokenCheck.NotReached();
+        }
+        LogSummary history = describeHistory(applied);
+        return switch (Ancestry.compare(LogSummaries.resolveEpochId(history, token), history)) {
+            case ANCESTOR -> new TokenCheck.Reached();
+            case DESCENDANT, UNKNOWN -> new TokenCheck.NotReached();
+            case FORK -> explainFork(token);
+        };
     }
 
-    /** Returns whether a forced ledger discarded the record at {@code point}. */
-    public boolean isDiscarded(LogPoint point, LogPoint applied) {
-        return classifyPoint(point, applied) instanceof TokenCheck.Lost;
+    /** Finds the ledger at whose start this history lost {@code token}. Only a forced epoch or old disks lose a committed record. */
+    private TokenCheck explainFork(LogPoint token) {
+        Ledger own = ledgers.get(token.getEpoch());
+        boolean hasEpoch = own != null && new Epoch(own.getEpoch(), own.getEpochId()).matchesToken(token);
+        if (hasEpoch && token.getPosition() <= requireNonNull(own).getEndPosition()) {
+            return new TokenCheck.Invalid();
+        }
+        Collection<Ledger> successors = ledgers.tailMap(token.getEpoch(), false).values();
+        Optional<Ledger> forced = successors.stream().filter(Ledger::isForced).findFirst();
+        if (forced.isPresent()) {
+            return new TokenCheck.Lost(forced.get().getEpoch());
+        }
+        if (findPossibleRestore().isPresent()) {
+            // A restore epoch may still follow.
+            return new TokenCheck.NotReached();
+        }
+        // An epoch that this history lacks can have begun after any earlier start from old disks.
+        Stream<Ledger> predecessors =
+                hasEpoch ? Stream.empty() : ledgers.headMap(token.getEpoch(), true).reversed().values().stream();
+        return Stream.concat(predecessors, successors.stream().limit(1))
+                .filter(Ledger::mayFollowLostRecords)
+                .findFirst()
+                .<TokenCheck>map(ledger -> new TokenCheck.Lost(ledger.getEpoch()))
+                .orElseGet(TokenCheck.Invalid::new);
     }
 
-    /** Returns whether this history has no record at {@code point}, and no unknown range that could hold one. */
-    public boolean wasNeverCommitted(LogPoint point, LogPoint applied) {
-        return classifyPoint(point, applied) instanceof TokenCheck.Invalid;
+    /** Returns the newest epoch that may have started without committed records, or 0. */
+    public long getLastAssumedEpoch() {
+        return ledgers.reversed().values().stream()
+                .filter(Ledger::mayFollowLostRecords)
+                .mapToLong(Ledger::getEpoch)
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Returns the epochs of the log that is applied up to {@code applied}, from the first one. */
+    public LogSummary describeHistory(LogPoint applied) {
+        return lineage.describeHistory(applied.getPosition());
+    }
+
+    /** Returns how the history of a node that has committed {@code end} relates to the one that is applied up to {@code applied}. */
+    public Ancestry compareHistory(LogPoint end, EpochHistory other, LogPoint applied) {
+        if (lineage.conflictsWith(other)) {
+            return Ancestry.FORK;
+        }
+        LogSummary history = describeHistory(applied);
+        return other.hasLog() ? Ancestry.compare(other.getLog(), history) : Ancestry.compare(end, history);
+    }
+
+    /** Returns the ID of {@code epoch}, which must be applied. */
+    public int getEpochId(long epoch) {
+        Ledger ledger = ledgers.get(epoch);
+        return ledger == null ? Epoch.NO_ID : ledger.getEpochId();
     }
 
     public int getOriginFingerprint() {
-        return epochHashes.getOriginFingerprint();
+        return lineage.getOriginFingerprint();
     }
 
     public EpochHistory getEpochHistory() {
-        return epochHashes.getHistory();
+        return lineage.getHistory();
     }
 
-    /** Returns whether a node with {@code history} has applied another start of one of this log's epochs. */
+    /** Returns whether a node with {@code history} has applied another start of one of the epochs without an ID. */
     public boolean conflictsWith(EpochHistory history) {
-        return epochHashes.conflictsWith(history);
+        return lineage.conflictsWith(history);
     }
 
     /** Returns whether a ledger after {@code epoch} has an unknown range. */
     public boolean hasForcedLedgerAfter(long epoch) {
         return ledgers.tailMap(epoch, false).values().stream().anyMatch(Ledger::isForced);
-    }
-
-    private TokenCheck classifyPoint(LogPoint token, LogPoint applied) {
-        if (token.getPosition() == 0) {
-            return new TokenCheck.Reached();
-        }
-        if (token.getEpoch() > applied.getEpoch()) {
-            return new TokenCheck.NotReached();
-        }
-        Ledger ledger = ledgers.get(token.getEpoch());
-        if (ledger != null && token.getPosition() <= ledger.getEndPosition()) {
-            return new TokenCheck.Invalid();
-        }
-        if (token.getEpoch() == applied.getEpoch()) {
-            return token.getPosition() <= applied.getPosition()
-                    ? new TokenCheck.Reached()
-                    : new TokenCheck.NotReached();
-        }
-        Collection<Ledger> successors = ledgers.tailMap(token.getEpoch(), false).values();
-        if (ledger != null
-                && token.getPosition() <= successors.iterator().next().getEndPosition()) {
-            return new TokenCheck.Reached();
-        }
-        return successors.stream()
-                .filter(Ledger::isForced)
-                .findFirst()
-                .<TokenCheck>map(forced -> new TokenCheck.Lost(forced.getEpoch()))
-                .orElseGet(TokenCheck.Invalid::new);
     }
 
     /** Returns whether the bank may have paid {@code idempotencyKey} in an unknown range, without a readable receipt. */
@@ -358,7 +385,7 @@ public final class LedgerBook {
         Ledger ledger = new Ledger(stored);
         ledgers.put(ledger.getEpoch(), ledger);
         ranges.addLedger(ledger);
-        epochHashes.addLedger(ledger);
+        lineage.addLedger(ledger);
         openLedgers.add(ledger);
         changedEpochs.add(ledger.getEpoch());
     }

@@ -8,7 +8,7 @@ public sealed interface TokenCheck {
     /** The record may still be applied. */
     record NotReached() implements TokenCheck {}
 
-    /** The forced failover of {@code ledgerEpoch} discarded the record. */
+    /** The epoch {@code ledgerEpoch} started without the record, because it was forced or its disks were old. */
     record Lost(long ledgerEpoch) implements TokenCheck {}
 
     /** No such record was ever committed. */

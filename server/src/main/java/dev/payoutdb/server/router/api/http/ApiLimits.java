@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 
 /** The limits of the HTTP API. docs/api.md states them. */
 public final class ApiLimits {
-    public static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
+    public static final int MAX_REQUEST_LINE_BYTES = 12 << 10;
     /** Holds the longest session token. */
     public static final int MAX_HEADER_BYTES = 20 << 10;
 

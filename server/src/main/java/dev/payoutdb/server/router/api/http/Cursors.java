@@ -1,8 +1,11 @@
 package dev.payoutdb.server.router.api.http;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import dev.payoutdb.core.Epoch;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,18 @@ public final class Cursors {
             throw createInvalidCursorProblem();
         }
         return number;
+    }
+
+    public static String formatEpoch(Epoch epoch) {
+        return epoch.id() == Epoch.NO_ID ? Long.toString(epoch.number()) : epoch.number() + "." + epoch.id();
+    }
+
+    /** Parses the result of {@link #formatEpoch}, whose number must be at least {@code minimum}. */
+    public static Epoch parseEpoch(String text, long minimum) {
+        List<String> parts = Splitter.on('.').limit(2).splitToList(text);
+        return new Epoch(
+                parseNumber(parts.getFirst(), minimum, Long.MAX_VALUE),
+                parts.size() == 1 ? Epoch.NO_ID : (int) parseNumber(parts.getLast(), 1, Epoch.MAX_ID));
     }
 
     public static Problem createInvalidCursorProblem() {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.google.common.primitives.Longs;
 import dev.payoutdb.core.AdminRequests;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
@@ -139,8 +140,8 @@ public final class AdminClient {
         SessionToken token = exchange.getToken();
         exchange.setToken(
                 token.getPoints(shard).equals(checkedPoints)
-                        ? token.advance(shard, applied.getEpoch(), applied.getPosition(), origin)
-                        : token.merge(emptyToken.advance(shard, applied.getEpoch(), applied.getPosition(), origin)));
+                        ? token.advance(shard, Epoch.of(applied), applied.getPosition(), origin)
+                        : token.merge(emptyToken.advance(shard, Epoch.of(applied), applied.getPosition(), origin)));
         router.findPrimary(shard).ifPresent(exchange::setServedBy);
     }
 

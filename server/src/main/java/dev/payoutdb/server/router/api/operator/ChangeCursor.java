@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.server.router.api.http.Cursors;
 import dev.payoutdb.server.router.api.http.Problem;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** How far a reader of the change feed has come on each of its shards. It is compact, so that 400 shards fit a URL. */
 final class ChangeCursor {
     /** The last change that was read, and the epoch in which it was read. */
-    record Entry(long epoch, long index) {}
+    record Entry(Epoch epoch, long index) {}
 
     /** One shard's fingerprint, which tells this cluster from an earlier one with the same ID. */
     private record Origin(int shard, int fingerprint) {}
@@ -34,7 +35,7 @@ final class ChangeCursor {
 
     ChangeCursor(String clusterId, List<Integer> shards) {
         checksumSeed = (clusterId + shards).hashCode();
-        shards.forEach(shard -> entries.put(shard, new Entry(0, 0)));
+        shards.forEach(shard -> entries.put(shard, new Entry(new Epoch(0, Epoch.NO_ID), 0)));
     }
 
     Entry getEntry(int shard) {
@@ -68,13 +69,18 @@ final class ChangeCursor {
         CodedOutputStream output = CodedOutputStream.newInstance(bytes);
         output.writeUInt32NoTag(pageCount);
         for (Entry entry : entries.values()) {
-            output.writeUInt64NoTag(entry.epoch());
+            output.writeUInt64NoTag(entry.epoch().number());
             output.writeUInt64NoTag(entry.index());
         }
         output.writeFixed32NoTag(computeChecksum());
         if (origin != null) {
             output.writeUInt32NoTag(origin.shard());
             output.writeFixed32NoTag(origin.fingerprint());
+            if (hasEpochIds()) {
+                for (Entry entry : entries.values()) {
+                    output.writeUInt32NoTag(entry.epoch().id());
+                }
+            }
         }
         output.flush();
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
@@ -87,11 +93,18 @@ final class ChangeCursor {
                     CodedInputStream.newInstance(Base64.getUrlDecoder().decode(text));
             pageCount = input.readUInt32();
             for (Map.Entry<Integer, Entry> entry : entries.entrySet()) {
-                entry.setValue(new Entry(input.readUInt64(), input.readUInt64()));
+                entry.setValue(new Entry(new Epoch(input.readUInt64(), Epoch.NO_ID), input.readUInt64()));
             }
             int checksum = input.readFixed32();
             // A cursor of release 0.4.0 ends here.
             origin = input.isAtEnd() ? null : new Origin(input.readUInt32(), input.readFixed32());
+            // A cursor whose epochs have no ID ends here.
+            if (!input.isAtEnd()) {
+                for (Map.Entry<Integer, Entry> entry : entries.entrySet()) {
+                    Entry read = entry.getValue();
+                    entry.setValue(new Entry(new Epoch(read.epoch().number(), input.readUInt32()), read.index()));
+                }
+            }
             if (checksum != computeChecksum() || !input.isAtEnd()) {
                 throw Cursors.createInvalidCursorProblem();
             }
@@ -102,7 +115,14 @@ final class ChangeCursor {
 
     private int computeChecksum() {
         Hasher hasher = Hashing.crc32c().newHasher().putInt(checksumSeed);
-        entries.values().forEach(entry -> hasher.putLong(entry.epoch()).putLong(entry.index()));
+        entries.values().forEach(entry -> hasher.putLong(entry.epoch().number()).putLong(entry.index()));
+        if (hasEpochIds()) {
+            entries.values().forEach(entry -> hasher.putInt(entry.epoch().id()));
+        }
         return hasher.hash().asInt();
+    }
+
+    private boolean hasEpochIds() {
+        return entries.values().stream().anyMatch(entry -> entry.epoch().id() != Epoch.NO_ID);
     }
 }

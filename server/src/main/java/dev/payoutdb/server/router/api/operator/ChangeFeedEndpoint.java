@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.ChangeListing;
@@ -65,7 +66,8 @@ public final class ChangeFeedEndpoint {
     private Future<AdminReply> requestChanges(Exchange exchange, int shard, ChangeCursor.Entry after, int limit) {
         AdminRequest request = AdminRequest.newBuilder()
                 .setListChanges(ChangeListing.newBuilder()
-                        .setEpoch(after.epoch())
+                        .setEpoch(after.epoch().number())
+                        .setEpochId(after.epoch().id())
                         .setAfterIndex(after.index())
                         .setLimit(limit))
                 .build();
@@ -92,7 +94,7 @@ public final class ChangeFeedEndpoint {
                 long index = takenCount == reply.getPayoutsCount()
                         ? reply.getNextPosition()
                         : reply.getPayoutPositions(takenCount - 1);
-                cursor.setEntry(shard, new ChangeCursor.Entry(reply.getApplied().getEpoch(), index));
+                cursor.setEntry(shard, new ChangeCursor.Entry(Epoch.of(reply.getApplied()), index));
             }
         }
         Collection<AdminReply> replies = shards.replies().values();

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router.api.operator;
 
 import com.google.common.base.Splitter;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.LogPoint;
@@ -34,21 +35,15 @@ record ShardScan(int shard, long afterPosition, long throughPosition, LogPoint o
         if (parts.size() != 5) {
             throw Cursors.createInvalidCursorProblem();
         }
-        long[] numbers = parts.stream()
-                .mapToLong(part -> Cursors.parseNumber(part, 0, Long.MAX_VALUE))
-                .toArray();
         return new ShardScan(
                 (int) Cursors.parseNumber(parts.getFirst(), firstShard, lastShard),
-                numbers[1],
-                numbers[2],
-                LogPoint.newBuilder()
-                        .setEpoch(numbers[3])
-                        .setPosition(numbers[4])
-                        .build());
+                Cursors.parseNumber(parts.get(1), 0, Long.MAX_VALUE),
+                Cursors.parseNumber(parts.get(2), 0, Long.MAX_VALUE),
+                Cursors.parseEpoch(parts.get(3), 0).createPoint(Cursors.parseNumber(parts.get(4), 0, Long.MAX_VALUE)));
     }
 
     String formatCursor() {
-        return shard + ":" + afterPosition + ":" + throughPosition + ":" + origin.getEpoch() + ":"
+        return shard + ":" + afterPosition + ":" + throughPosition + ":" + Cursors.formatEpoch(Epoch.of(origin)) + ":"
                 + origin.getPosition();
     }
 

@@ -79,12 +79,15 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         return getStatus(follower).getStalenessMs() + follower.statusAgeMs();
     }
 
-    /** Returns the newest epoch whose primary any node has reported. */
+    /** Returns the newest epoch whose primary any node has reported. A forked node's counts only if no other node has reported one. */
     public long getEpoch() {
         return nodes.stream()
-                .mapToLong(node -> getStatus(node).getEpoch())
-                .max()
-                .orElse(0);
+                .map(ShardView::getStatus)
+                .filter(status -> status.getEpoch() > 0)
+                .max(Comparator.comparing((NodeStatus status) -> !status.getForked())
+                        .thenComparingLong(NodeStatus::getEpoch))
+                .map(NodeStatus::getEpoch)
+                .orElse(0L);
     }
 
     /** Returns the primary of {@link #getEpoch}, if it is reachable. */
@@ -110,9 +113,10 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
     }
 
     private static Comparator<NodeReport> compareProgress() {
-        return Comparator.comparing(
-                node -> getStatus(node).getApplied(),
-                Comparator.comparingLong(LogPoint::getEpoch).thenComparingLong(LogPoint::getPosition));
+        return Comparator.comparing((NodeReport node) -> !getStatus(node).getForked())
+                .thenComparing(
+                        node -> getStatus(node).getApplied(),
+                        Comparator.comparingLong(LogPoint::getEpoch).thenComparingLong(LogPoint::getPosition));
     }
 
     private String getRole(NodeReport node) {

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router.api.payouts;
 
 import com.google.common.base.Splitter;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.server.router.ReadOptions;
@@ -26,14 +27,11 @@ record AccountCursor(@Nullable String nextKey, LogPoint version) {
         }
         return new AccountCursor(
                 parts.get(2),
-                LogPoint.newBuilder()
-                        .setEpoch(Cursors.parseNumber(parts.get(0), 1, Long.MAX_VALUE))
-                        .setPosition(Cursors.parseNumber(parts.get(1), 1, Long.MAX_VALUE))
-                        .build());
+                Cursors.parseEpoch(parts.get(0), 1).createPoint(Cursors.parseNumber(parts.get(1), 1, Long.MAX_VALUE)));
     }
 
     String format() {
-        return version.getEpoch() + ":" + version.getPosition() + ":" + nextKey;
+        return Cursors.formatEpoch(Epoch.of(version)) + ":" + version.getPosition() + ":" + nextKey;
     }
 
     /** Adds the version to the token of {@code options}, and keeps the staleness budget that they imply without it. */
@@ -46,7 +44,7 @@ record AccountCursor(@Nullable String nextKey, LogPoint version) {
         return new ReadOptions(
                 options.token()
                         .merge(SessionToken.createEmpty(clusterId)
-                                .advance(shard, version.getEpoch(), version.getPosition())),
+                                .advance(shard, Epoch.of(version), version.getPosition(), 0)),
                 needsCurrentState ? OptionalLong.of(0) : options.maxStalenessMs());
     }
 }
