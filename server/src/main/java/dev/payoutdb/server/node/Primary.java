@@ -232,7 +232,12 @@ final class Primary implements NodeRole, WitnessRetention {
     /** Handles a message, and returns false if it is not for this primary in its present state. */
     boolean receiveEnvelope(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
-            case WITNESS_APPEND_REPLY -> quorum.receive(peer, envelope);
+            case WITNESS_APPEND_REPLY -> {
+if (envelope.getWitnessAppendReply().hasMissingRecord() && isActive()) {
+reconciler.observeMissingRecord(peer, envelope.getWitnessAppendReply().getMissingRecord());
+}
+quorum.receive(peer, envelope);
+}
             case CLAIM_REQUEST, WRITE_REQUEST -> writePacer.receive(peer, envelope);
             case PULL -> {
                 if (envelope.getPull().getEpoch() != getEpoch()) {

@@ -248,7 +248,7 @@ final class NodeDirectory {
         boolean becamePrimary = status.getRole() == NodeStatus.Role.PRIMARY && !node.hasRole(NodeStatus.Role.PRIMARY);
         node.recordStatus(status, requestId, loop.nanoTime(), loop.monotonicMillis());
         ShardEntry entry = shards.get(node.shard);
-        if (status.hasPrimaryStatus() && status.getEpoch() >= entry.epoch) {
+        if (status.getRole() == NodeStatus.Role.PRIMARY && status.getEpoch() >= entry.epoch) {
             entry.history.observePrimary(status);
         }
         boolean newEpoch =

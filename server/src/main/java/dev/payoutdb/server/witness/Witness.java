@@ -49,7 +49,8 @@ public final class Witness {
     private final WitnessCapacity capacity;
     private final Recorder recorder;
     private final HeartbeatComparison heartbeats;
-    private final long incarnation;
+    private final MissingRecords missingRecords;
+private final long incarnation;
     private final String witnessGroup;
     private final Map<Integer, WitnessShard> shards = new TreeMap<>();
     private boolean serving;
@@ -65,7 +66,8 @@ public final class Witness {
         recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
         heartbeats = new HeartbeatComparison(environment);
         capacity = new WitnessCapacity(environment, store);
-        incarnation = environment.createRandomId();
+        missingRecords = new MissingRecords(environment.loop()::monotonicMillis);
+incarnation = environment.createRandomId();
         witnessGroup =
                 environment.getTopology().getProcess(environment.processName()).witnessGroup();
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
@@ -279,14 +281,17 @@ public final class Witness {
         if (envelope.getWitnessQuery().getDeposedEpoch() > 0) {
             shard.getLiveness().recordSurvival(envelope.getWitnessQuery().getDeposedEpoch());
         }
-        switch (envelope.getMessageCase()) {
-            case WITNESS_APPEND -> {
-                heartbeats.recordAppend(envelope.getShard(), envelope.getWitnessAppend());
+        if (envelope.getWitnessQuery().hasMissingRecord()) {
+missingRecords.observeCommit(envelope.getShard(), peer, envelope.getWitnessQuery().getMissingRecord(), shard.getActiveLog());
+}
+switch (envelope.getMessageCase()) {
+case WITNESS_APPEND -> {
+heartbeats.recordAppend(envelope.getShard(), envelope.getWitnessAppend());
                 shard.receiveAppend(
                         envelope.getWitnessAppend(),
                         envelope.getHistory(),
                         reply -> messenger.send(
-                                peer, Protos.createReply(envelope).setWitnessAppendReply(reply)));
+                                peer, Protos.createReply(envelope).setWitnessAppendReply(missingRecords.attachFinding(reply))));
             }
 
             case SEAL ->

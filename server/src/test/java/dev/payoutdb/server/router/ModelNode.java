@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
@@ -140,8 +141,19 @@ final class ModelNode implements StateView, ReadHost {
                 .setPrimary(knownPrimary)
                 .setApplied(getApplied());
         reads.getStalenessMs().ifPresent(status::setStalenessMs);
-        return status.build();
-    }
+return (isPrimary() ? status.setHistory(describeHistory()) : status).build();
+}
+
+private LogSummary describeHistory() {
+LogSummary.Builder history = LogSummary.newBuilder().setEndPosition(appliedEpochs.size());
+for (int index = 0; index < appliedEpochs.size(); index++) {
+long epoch = appliedEpochs.get(index);
+if (index == 0 || epoch != appliedEpochs.get(index - 1)) {
+history.addEpochStarts(Protos.createPoint(epoch, index + 1));
+}
+}
+return history.build();
+}
 
     private void receiveEnvelope(String peer, Envelope request) {
         if (writeBytesPerMs == 0 || !request.hasWriteRequest()) {

@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
+import dev.payoutdb.server.node.state.store.StateLayout;
+import dev.payoutdb.core.proto.StoredLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -215,16 +217,20 @@ class RestoreLimitsTest extends ForcedScenario {
                 .isZero();
     }
 
-    /** Returns {@code backup} without its history ID, like a state of release 0.3.0. Its last row is the header. */
+    /** Returns {@code backup} without its history ID and epoch IDs, like a state of release 0.3.0. Its last row is the header. */
     private static ShardBackup removeHistoryId(ShardBackup backup) throws IOException {
         SnapshotPage.Builder page =
                 SnapshotPage.parseDelimitedFrom(backup.pages().newInput()).toBuilder();
         int headerIndex = page.getValuesCount() - 1;
-        StateHeader header = StateHeader.parseFrom(page.getValues(headerIndex)).toBuilder()
-                .setHistory(Histories.UNIDENTIFIED)
-                .build();
+        StateHeader.Builder header = StateHeader.parseFrom(page.getValues(headerIndex)).toBuilder().setHistory(Histories.UNIDENTIFIED);
+header.getAppliedBuilder().clearEpochId();
+for (int index = 0; index < headerIndex; index++) {
+if (page.getKeys(index).byteAt(0) == StateLayout.LEDGER_PREFIX) {
+page.setValues(index, StoredLedger.parseFrom(page.getValues(index)).toBuilder().clearEpochId().build().toByteString());
+}
+}
         ByteString.Output output = ByteString.newOutput();
-        page.setValues(headerIndex, header.toByteString()).build().writeDelimitedTo(output);
+        page.setValues(headerIndex, header.build().toByteString()).build().writeDelimitedTo(output);
         return new ShardBackup(output.toByteString());
     }
 
@@ -267,7 +273,6 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "No process has an ID to compare yet", withExceptions = AssertionError.class)
     void reportsAnotherClustersNodeDirectoryThatIsPresentAtTheUpgrade() throws IOException {
         List<ShardBackup> backups = new ArrayList<>();
         runSetUp(() -> {
@@ -292,8 +297,12 @@ class RestoreLimitsTest extends ForcedScenario {
         });
 
         assertThat(cluster.getNodes(0))
-                .flatExtracting(Machine::listConditionCodes)
-                .contains("foreign_history");
+                .flatExtracting(Machine::listConditions)
+.filteredOn(condition -> condition.getCode().equals("foreign_history"))
+.isNotEmpty()
+.allMatch(condition -> condition.getSubject().equals(standby.getName()));
+assertThat(standby.getNode().getState().findPayout("foreign")).isNotNull();
+assertThat(cluster.getPrimary(0).getNode().getState().findPayout("own")).isNotNull();
     }
 
     @Test

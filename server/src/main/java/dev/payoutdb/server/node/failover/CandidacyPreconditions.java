@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Severity;
@@ -118,7 +119,10 @@ final class CandidacyPreconditions {
             return Optional.of(
                     "its data is still that of release 0.3.0, which may be another cluster's. Start another node, or name this one in payoutdb failover if its directory is this cluster's");
         }
-        boolean startsNewCluster = !plan.isForced()
+        if (context.historyGuard().isOriginDisputed() && plan.trigger() != PromotionTrigger.OPERATOR_REQUEST) {
+return Optional.of("its data of release 0.3.0 is another cluster's than that of other nodes. Start the remaining nodes, or name this one in payoutdb failover if its directory is this cluster's");
+}
+boolean startsNewCluster = !plan.isForced()
                 && context.getLog().getCommittedPosition() == 0
                 && statuses.stream().allMatch(status -> status.getLog().getEndPosition() == 0);
         List<String> nodes = context.historyGuard().findNodesNotKnownEmpty();

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.failover;
 
+import java.util.Optional;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochGrant;
@@ -58,6 +60,7 @@ final class Survey {
     private boolean isRecordRecovered;
 
     private long deposedEpoch;
+private Optional<LogPoint> missingRecord = Optional.empty();
     private long recordChangedAtMs = ShardContext.NEVER_MS;
 
     /** {@code onAnswer} runs after each answer. */
@@ -111,11 +114,9 @@ final class Survey {
     private void queryWitness(String witness) {
         long nowMs = context.getMonotonicMs();
         String group = context.resolveWitnessGroup(shardRecord.getWitnessGroup());
-        scope.request(
-                witness,
-                context.createMessage()
-                        .setWitnessQuery(
-                                WitnessQuery.newBuilder().setWitnessGroup(group).setDeposedEpoch(deposedEpoch)),
+WitnessQuery.Builder query = WitnessQuery.newBuilder().setWitnessGroup(group).setDeposedEpoch(deposedEpoch);
+missingRecord.ifPresent(query::setMissingRecord);
+scope.request(witness, context.createMessage().setWitnessQuery(query),
                 FailureTimeouts.getQueryTimeoutMs(context.getTopology()),
                 reply -> {
                     observeStatus(witness, reply.getWitnessStatus(), nowMs);
@@ -133,7 +134,12 @@ final class Survey {
         }
     }
 
-    /** Tells the witnesses that this process has outlived its {@code epoch}. */
+    /** Sets the committed record, if any, that the next queries report as missing on the witnesses. */
+void setMissingRecord(Optional<LogPoint> point) {
+missingRecord = point;
+}
+
+/** Tells the witnesses that this process has outlived its {@code epoch}. */
     void reportDeposed(long epoch) {
         deposedEpoch = epoch;
         poll();

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import dev.payoutdb.core.proto.MissingRecord;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.FollowerReport;
@@ -131,7 +132,11 @@ public final class Reconciler implements StateListener {
         restoreDetector.observeFollower(follower, report);
     }
 
-    private boolean awaitsFollowerReports() {
+    public void observeMissingRecord(String witness, MissingRecord missing) {
+restoreDetector.observeMissingRecord(witness, missing);
+}
+
+private boolean awaitsFollowerReports() {
         return state.getLedgers().findPossibleRestore().isPresent()
                 && !reportedFollowers.containsAll(context.getPeerNodes())
                 && context.getMonotonicMs() - recovery.getStartTimeMs(Phase.FENCING)

@@ -1,5 +1,9 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import dev.payoutdb.core.proto.MissingRecord;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LedgerUpdate;
@@ -22,9 +26,12 @@ import org.slf4j.LoggerFactory;
 final class RestoreDetector {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreDetector.class);
 
-    private final ShardState state;
+    private static final int WITNESS_COUNT = 3;
+
+private final ShardState state;
     private final CommitLog commitLog;
-    private boolean detected;
+    private final Map<String, MissingRecord> missingRecords = new HashMap<>();
+private boolean detected;
 
     RestoreDetector(ShardState state, CommitLog commitLog) {
         this.state = state;
@@ -81,7 +88,16 @@ final class RestoreDetector {
         }
     }
 
-    private void disproveAssumption(String reason) {
+    /** Considers a record of any shard that {@code witness} lacks. Two witnesses had it at its commit, and only one may lose data. */
+void observeMissingRecord(String witness, MissingRecord missing) {
+missingRecords.put(witness, missing);
+if (Collections.frequency(missingRecords.values(), missing) == WITNESS_COUNT) {
+disproveAssumption("node=%s of shard=%d has committed epoch=%d position=%d, which no witness has."
+.formatted(missing.getNode(), missing.getShard(), missing.getPoint().getEpoch(), missing.getPoint().getPosition()));
+}
+}
+
+private void disproveAssumption(String reason) {
         Optional<Ledger> ledger = state.getLedgers().findPossibleRestore();
         // An unfinished forced ledger expects unknown receipts, and already takes the steps of a restore.
         if (ledger.isPresent() && !detected && state.permits(ShardOperation.TRUST_ROWS)) {

@@ -52,7 +52,7 @@ final class Lineage {
                 .hash()
                 .asLong();
         hashesByEpoch.put(ledger.getEpoch(), hash);
-        history = EpochHistory.newBuilder()
+        history = EpochHistory.newBuilder().setOriginFingerprint(originFingerprint)
                 .setLastEpoch(ledger.getEpoch())
                 .setHash(hash)
                 .build();
