@@ -2416,7 +2416,7 @@ components:
         pay_file_id: {type: string, description: The file whose findings caused the refusal.}
         finding_count: {$ref: '#/components/schemas/Count'}
         confirmation: {type: string, description: A seal with this digest admits the file despite these findings.}
-        ledger_id: {type: string, description: 'With `token_lost`, the ledger of the forced failover.'}
+        ledger_id: {type: string, description: 'With `token_lost`, the ledger of the epoch that started without the record.'}
         blocker: {$ref: '#/components/schemas/Blocker'}
         lost_witnesses: {type: array, items: {type: string}, description: The waivers with which a refused forced failover would go on.}
         unavailable_shards: {type: array, items: {type: integer}}

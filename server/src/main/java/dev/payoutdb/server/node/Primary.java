@@ -233,11 +233,12 @@ final class Primary implements NodeRole, WitnessRetention {
     boolean receiveEnvelope(String peer, Envelope envelope) {
         switch (envelope.getMessageCase()) {
             case WITNESS_APPEND_REPLY -> {
-if (envelope.getWitnessAppendReply().hasMissingRecord() && isActive()) {
-reconciler.observeMissingRecord(peer, envelope.getWitnessAppendReply().getMissingRecord());
-}
-quorum.receive(peer, envelope);
-}
+                if (envelope.getWitnessAppendReply().hasMissingRecord() && isActive()) {
+                    reconciler.observeMissingRecord(
+                            peer, envelope.getWitnessAppendReply().getMissingRecord());
+                }
+                quorum.receive(peer, envelope);
+            }
             case CLAIM_REQUEST, WRITE_REQUEST -> writePacer.receive(peer, envelope);
             case PULL -> {
                 if (envelope.getPull().getEpoch() != getEpoch()) {

@@ -1,11 +1,11 @@
 package dev.payoutdb.server.witness;
 
-import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.MissingRecord;
+import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.storage.log.ShardLog;
-import java.util.function.LongSupplier;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,18 +26,26 @@ final class MissingRecords {
 
     /** Records that {@code node} has committed {@code point}, if {@code log} ends before it. All three witnesses keep the same one. */
     void observeCommit(int shard, String node, LogPoint point, ShardLog log) {
-        boolean takesPrecedence = findRecent().filter(recent -> recent.getNode().compareTo(node) < 0).isEmpty();
+        boolean takesPrecedence = findRecent()
+                .filter(recent -> recent.getNode().compareTo(node) < 0)
+                .isEmpty();
         if (point.getPosition() > log.getEnd().getPosition() && takesPrecedence) {
-            finding = MissingRecord.newBuilder().setShard(shard).setNode(node).setPoint(point).build();
+            finding = MissingRecord.newBuilder()
+                    .setShard(shard)
+                    .setNode(node)
+                    .setPoint(point)
+                    .build();
             foundAtMs = clockMs.getAsLong();
         }
     }
 
     WitnessAppendReply attachFinding(WitnessAppendReply reply) {
-return findRecent().map(recent -> reply.toBuilder().setMissingRecord(recent).build()).orElse(reply);
-}
+        return findRecent()
+                .map(recent -> reply.toBuilder().setMissingRecord(recent).build())
+                .orElse(reply);
+    }
 
-private Optional<MissingRecord> findRecent() {
+    private Optional<MissingRecord> findRecent() {
         return Optional.ofNullable(finding).filter(_ -> clockMs.getAsLong() - foundAtMs <= LIFETIME_MS);
     }
 }

@@ -50,7 +50,7 @@ public final class Witness {
     private final Recorder recorder;
     private final HeartbeatComparison heartbeats;
     private final MissingRecords missingRecords;
-private final long incarnation;
+    private final long incarnation;
     private final String witnessGroup;
     private final Map<Integer, WitnessShard> shards = new TreeMap<>();
     private boolean serving;
@@ -67,7 +67,7 @@ private final long incarnation;
         heartbeats = new HeartbeatComparison(environment);
         capacity = new WitnessCapacity(environment, store);
         missingRecords = new MissingRecords(environment.loop()::monotonicMillis);
-incarnation = environment.createRandomId();
+        incarnation = environment.createRandomId();
         witnessGroup =
                 environment.getTopology().getProcess(environment.processName()).witnessGroup();
         for (int shard = 0; shard < environment.getTopology().getShardCount(); shard++) {
@@ -282,16 +282,19 @@ incarnation = environment.createRandomId();
             shard.getLiveness().recordSurvival(envelope.getWitnessQuery().getDeposedEpoch());
         }
         if (envelope.getWitnessQuery().hasMissingRecord()) {
-missingRecords.observeCommit(envelope.getShard(), peer, envelope.getWitnessQuery().getMissingRecord(), shard.getActiveLog());
-}
-switch (envelope.getMessageCase()) {
-case WITNESS_APPEND -> {
-heartbeats.recordAppend(envelope.getShard(), envelope.getWitnessAppend());
+            missingRecords.observeCommit(
+                    envelope.getShard(), peer, envelope.getWitnessQuery().getMissingRecord(), shard.getActiveLog());
+        }
+        switch (envelope.getMessageCase()) {
+            case WITNESS_APPEND -> {
+                heartbeats.recordAppend(envelope.getShard(), envelope.getWitnessAppend());
                 shard.receiveAppend(
                         envelope.getWitnessAppend(),
                         envelope.getHistory(),
                         reply -> messenger.send(
-                                peer, Protos.createReply(envelope).setWitnessAppendReply(missingRecords.attachFinding(reply))));
+                                peer,
+                                Protos.createReply(envelope)
+                                        .setWitnessAppendReply(missingRecords.attachFinding(reply))));
             }
 
             case SEAL ->

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router;
 
-import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
@@ -9,6 +8,7 @@ import dev.payoutdb.core.proto.ClaimReply;
 import dev.payoutdb.core.proto.ClaimRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutWrite;
@@ -141,19 +141,19 @@ final class ModelNode implements StateView, ReadHost {
                 .setPrimary(knownPrimary)
                 .setApplied(getApplied());
         reads.getStalenessMs().ifPresent(status::setStalenessMs);
-return (isPrimary() ? status.setHistory(describeHistory()) : status).build();
-}
+        return (isPrimary() ? status.setHistory(describeHistory()) : status).build();
+    }
 
-private LogSummary describeHistory() {
-LogSummary.Builder history = LogSummary.newBuilder().setEndPosition(appliedEpochs.size());
-for (int index = 0; index < appliedEpochs.size(); index++) {
-long epoch = appliedEpochs.get(index);
-if (index == 0 || epoch != appliedEpochs.get(index - 1)) {
-history.addEpochStarts(Protos.createPoint(epoch, index + 1));
-}
-}
-return history.build();
-}
+    private LogSummary describeHistory() {
+        LogSummary.Builder history = LogSummary.newBuilder().setEndPosition(appliedEpochs.size());
+        for (int index = 0; index < appliedEpochs.size(); index++) {
+            long epoch = appliedEpochs.get(index);
+            if (index == 0 || epoch != appliedEpochs.get(index - 1)) {
+                history.addEpochStarts(Protos.createPoint(epoch, index + 1));
+            }
+        }
+        return history.build();
+    }
 
     private void receiveEnvelope(String peer, Envelope request) {
         if (writeBytesPerMs == 0 || !request.hasWriteRequest()) {

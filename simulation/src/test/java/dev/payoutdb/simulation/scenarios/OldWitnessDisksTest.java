@@ -1,8 +1,8 @@
 package dev.payoutdb.simulation.scenarios;
 
-import dev.payoutdb.core.proto.PayoutRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.router.Result;
@@ -91,34 +91,41 @@ class OldWitnessDisksTest extends ForcedScenario {
     }
 
     /** The second shard has no node with its later records, and would give a lost claim's key to another account. */
-@SeededTest
-void startsARestoreOnAShardThatSharesTheOldWitnesses(long seed) {
-start(seed, new ClusterConfig().setShardCount(2));
-cluster.getShards().forEach(shard -> operator.setOutboxPaused(shard, true));
-cluster.runFor(1_000);
-ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(standby)));
-cluster.healAll();
-cluster.runFor(2 * OBSERVATION_MS);
-PayoutRequest request = clients.createRequest(0, 0);
-while (cluster.getTopology().getShardMap().getClaimShard(request.getIdempotencyKey()) == 0) {
-request = clients.createRequest(request.getAccountId());
-}
-String key = write(createSession(), request);
-cluster.runFor(2_000);
-standby.cutPower();
-image.restoreDisks();
+    @SeededTest
+    void startsARestoreOnAShardThatSharesTheOldWitnesses(long seed) {
+        start(seed, new ClusterConfig().setShardCount(2));
+        cluster.getShards().forEach(shard -> operator.setOutboxPaused(shard, true));
+        cluster.runFor(1_000);
+        ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(standby)));
+        cluster.healAll();
+        cluster.runFor(2 * OBSERVATION_MS);
+        PayoutRequest request = clients.createRequest(0, 0);
+        while (cluster.getTopology().getShardMap().getClaimShard(request.getIdempotencyKey()) == 0) {
+            request = clients.createRequest(request.getAccountId());
+        }
+        String key = write(createSession(), request);
+        cluster.runFor(2_000);
+        standby.cutPower();
+        image.restoreDisks();
 
-cluster.healAll();
+        cluster.healAll();
 
-runUntil("shard 1 starts a restore", () -> cluster.getModel(1).getLedgers().lastEntry().getValue().getStart().hasRestore());
-operator.forceFailoverAsAdvised(standby, ClusterConfig.MAIN_WITNESS_GROUP);
-runUntil("the forced epoch starts", () -> getNewestLedger().isForced());
-cluster.runFor(3_000);
-confirmAndSignOff();
-awaitState(key, PayoutState.PAID);
-}
+        runUntil(
+                "shard 1 starts a restore",
+                () -> cluster.getModel(1)
+                        .getLedgers()
+                        .lastEntry()
+                        .getValue()
+                        .getStart()
+                        .hasRestore());
+        operator.forceFailoverAsAdvised(standby, ClusterConfig.MAIN_WITNESS_GROUP);
+        runUntil("the forced epoch starts", () -> getNewestLedger().isForced());
+        cluster.runFor(3_000);
+        confirmAndSignOff();
+        awaitState(key, PayoutState.PAID);
+    }
 
-/** The replica stops with the copy of the witnesses' disks, so their old logs continue its own. */
+    /** The replica stops with the copy of the witnesses' disks, so their old logs continue its own. */
     private void checkOldNodeIsNotPromoted(long seed, Consumer<SimulatedCluster> startMachines) {
         start(seed);
         Map<Machine, Machine.DiskImage> oldDisks = copyWitnessDisks();

@@ -1,7 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import dev.payoutdb.server.node.state.store.StateLayout;
-import dev.payoutdb.core.proto.StoredLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,12 +12,14 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.StateHeader;
+import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -222,13 +222,19 @@ class RestoreLimitsTest extends ForcedScenario {
         SnapshotPage.Builder page =
                 SnapshotPage.parseDelimitedFrom(backup.pages().newInput()).toBuilder();
         int headerIndex = page.getValuesCount() - 1;
-        StateHeader.Builder header = StateHeader.parseFrom(page.getValues(headerIndex)).toBuilder().setHistory(Histories.UNIDENTIFIED);
-header.getAppliedBuilder().clearEpochId();
-for (int index = 0; index < headerIndex; index++) {
-if (page.getKeys(index).byteAt(0) == StateLayout.LEDGER_PREFIX) {
-page.setValues(index, StoredLedger.parseFrom(page.getValues(index)).toBuilder().clearEpochId().build().toByteString());
-}
-}
+        StateHeader.Builder header =
+                StateHeader.parseFrom(page.getValues(headerIndex)).toBuilder().setHistory(Histories.UNIDENTIFIED);
+        header.getAppliedBuilder().clearEpochId();
+        for (int index = 0; index < headerIndex; index++) {
+            if (page.getKeys(index).byteAt(0) == StateLayout.LEDGER_PREFIX) {
+                page.setValues(
+                        index,
+                        StoredLedger.parseFrom(page.getValues(index)).toBuilder()
+                                .clearEpochId()
+                                .build()
+                                .toByteString());
+            }
+        }
         ByteString.Output output = ByteString.newOutput();
         page.setValues(headerIndex, header.build().toByteString()).build().writeDelimitedTo(output);
         return new ShardBackup(output.toByteString());
@@ -298,11 +304,11 @@ page.setValues(index, StoredLedger.parseFrom(page.getValues(index)).toBuilder().
 
         assertThat(cluster.getNodes(0))
                 .flatExtracting(Machine::listConditions)
-.filteredOn(condition -> condition.getCode().equals("foreign_history"))
-.isNotEmpty()
-.allMatch(condition -> condition.getSubject().equals(standby.getName()));
-assertThat(standby.getNode().getState().findPayout("foreign")).isNotNull();
-assertThat(cluster.getPrimary(0).getNode().getState().findPayout("own")).isNotNull();
+                .filteredOn(condition -> condition.getCode().equals("foreign_history"))
+                .isNotEmpty()
+                .allMatch(condition -> condition.getSubject().equals(standby.getName()));
+        assertThat(standby.getNode().getState().findPayout("foreign")).isNotNull();
+        assertThat(cluster.getPrimary(0).getNode().getState().findPayout("own")).isNotNull();
     }
 
     @Test

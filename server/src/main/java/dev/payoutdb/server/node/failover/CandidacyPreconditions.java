@@ -1,8 +1,8 @@
 package dev.payoutdb.server.node.failover;
 
-import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Conditions;
@@ -120,9 +120,10 @@ final class CandidacyPreconditions {
                     "its data is still that of release 0.3.0, which may be another cluster's. Start another node, or name this one in payoutdb failover if its directory is this cluster's");
         }
         if (context.historyGuard().isOriginDisputed() && plan.trigger() != PromotionTrigger.OPERATOR_REQUEST) {
-return Optional.of("its data of release 0.3.0 is another cluster's than that of other nodes. Start the remaining nodes, or name this one in payoutdb failover if its directory is this cluster's");
-}
-boolean startsNewCluster = !plan.isForced()
+            return Optional.of(
+                    "its data of release 0.3.0 is another cluster's than that of other nodes. Start the remaining nodes, or name this one in payoutdb failover if its directory is this cluster's");
+        }
+        boolean startsNewCluster = !plan.isForced()
                 && context.getLog().getCommittedPosition() == 0
                 && statuses.stream().allMatch(status -> status.getLog().getEndPosition() == 0);
         List<String> nodes = context.historyGuard().findNodesNotKnownEmpty();

@@ -251,8 +251,8 @@ public final class FailureDetector {
     private void evaluateSurvey() {
         dropExpiredRequest();
         List<WitnessStatus> statuses = survey.getStatuses();
-survey.setMissingRecord(Optional.empty());
-if (host.suspectsPrimary()) {
+        survey.setMissingRecord(Optional.empty());
+        if (host.suspectsPrimary()) {
             context.forkDetector().observeWitnesses(context.describeHistory(), listWitnessLogs(statuses));
         }
         if (requestedPlan != null
@@ -294,10 +294,12 @@ if (host.suspectsPrimary()) {
             behindSinceMs = behindEvidence ? behindSinceMs : context.getMonotonicMs();
             behindEvidence = !LogSummaries.contains(evidence, context.getCommitted());
             if (behindEvidence) {
-if (evidence.getEndPosition() > 0 && Ancestry.compare(context.describeHistory(), evidence) == Ancestry.DESCENDANT && !context.getState().getHeader().hasRestoredFrom()) {
-survey.setMissingRecord(Optional.of(context.getCommitted()));
-}
-warnBehindEvidence(evidence, statuses);
+                if (evidence.getEndPosition() > 0
+                        && Ancestry.compare(context.describeHistory(), evidence) == Ancestry.DESCENDANT
+                        && !context.getState().getHeader().hasRestoredFrom()) {
+                    survey.setMissingRecord(Optional.of(context.getCommitted()));
+                }
+                warnBehindEvidence(evidence, statuses);
                 return;
             }
         }

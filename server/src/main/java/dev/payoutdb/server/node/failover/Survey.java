@@ -1,10 +1,9 @@
 package dev.payoutdb.server.node.failover;
 
-import java.util.Optional;
-import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.SealAssumption;
@@ -21,6 +20,7 @@ import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -60,7 +60,7 @@ final class Survey {
     private boolean isRecordRecovered;
 
     private long deposedEpoch;
-private Optional<LogPoint> missingRecord = Optional.empty();
+    private Optional<LogPoint> missingRecord = Optional.empty();
     private long recordChangedAtMs = ShardContext.NEVER_MS;
 
     /** {@code onAnswer} runs after each answer. */
@@ -114,9 +114,12 @@ private Optional<LogPoint> missingRecord = Optional.empty();
     private void queryWitness(String witness) {
         long nowMs = context.getMonotonicMs();
         String group = context.resolveWitnessGroup(shardRecord.getWitnessGroup());
-WitnessQuery.Builder query = WitnessQuery.newBuilder().setWitnessGroup(group).setDeposedEpoch(deposedEpoch);
-missingRecord.ifPresent(query::setMissingRecord);
-scope.request(witness, context.createMessage().setWitnessQuery(query),
+        WitnessQuery.Builder query =
+                WitnessQuery.newBuilder().setWitnessGroup(group).setDeposedEpoch(deposedEpoch);
+        missingRecord.ifPresent(query::setMissingRecord);
+        scope.request(
+                witness,
+                context.createMessage().setWitnessQuery(query),
                 FailureTimeouts.getQueryTimeoutMs(context.getTopology()),
                 reply -> {
                     observeStatus(witness, reply.getWitnessStatus(), nowMs);
@@ -135,11 +138,11 @@ scope.request(witness, context.createMessage().setWitnessQuery(query),
     }
 
     /** Sets the committed record, if any, that the next queries report as missing on the witnesses. */
-void setMissingRecord(Optional<LogPoint> point) {
-missingRecord = point;
-}
+    void setMissingRecord(Optional<LogPoint> point) {
+        missingRecord = point;
+    }
 
-/** Tells the witnesses that this process has outlived its {@code epoch}. */
+    /** Tells the witnesses that this process has outlived its {@code epoch}. */
     void reportDeposed(long epoch) {
         deposedEpoch = epoch;
         poll();

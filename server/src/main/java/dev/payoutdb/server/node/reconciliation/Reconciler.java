@@ -1,12 +1,12 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import dev.payoutdb.core.proto.MissingRecord;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.MissingRecord;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
@@ -133,10 +133,10 @@ public final class Reconciler implements StateListener {
     }
 
     public void observeMissingRecord(String witness, MissingRecord missing) {
-restoreDetector.observeMissingRecord(witness, missing);
-}
+        restoreDetector.observeMissingRecord(witness, missing);
+    }
 
-private boolean awaitsFollowerReports() {
+    private boolean awaitsFollowerReports() {
         return state.getLedgers().findPossibleRestore().isPresent()
                 && !reportedFollowers.containsAll(context.getPeerNodes())
                 && context.getMonotonicMs() - recovery.getStartTimeMs(Phase.FENCING)

@@ -1,20 +1,20 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import dev.payoutdb.core.proto.MissingRecord;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.MissingRecord;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.Ancestry;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,10 +28,10 @@ final class RestoreDetector {
 
     private static final int WITNESS_COUNT = 3;
 
-private final ShardState state;
+    private final ShardState state;
     private final CommitLog commitLog;
     private final Map<String, MissingRecord> missingRecords = new HashMap<>();
-private boolean detected;
+    private boolean detected;
 
     RestoreDetector(ShardState state, CommitLog commitLog) {
         this.state = state;
@@ -89,15 +89,19 @@ private boolean detected;
     }
 
     /** Considers a record of any shard that {@code witness} lacks. Two witnesses had it at its commit, and only one may lose data. */
-void observeMissingRecord(String witness, MissingRecord missing) {
-missingRecords.put(witness, missing);
-if (Collections.frequency(missingRecords.values(), missing) == WITNESS_COUNT) {
-disproveAssumption("node=%s of shard=%d has committed epoch=%d position=%d, which no witness has."
-.formatted(missing.getNode(), missing.getShard(), missing.getPoint().getEpoch(), missing.getPoint().getPosition()));
-}
-}
+    void observeMissingRecord(String witness, MissingRecord missing) {
+        missingRecords.put(witness, missing);
+        if (Collections.frequency(missingRecords.values(), missing) == WITNESS_COUNT) {
+            disproveAssumption("node=%s of shard=%d has committed epoch=%d position=%d, which no witness has."
+                    .formatted(
+                            missing.getNode(),
+                            missing.getShard(),
+                            missing.getPoint().getEpoch(),
+                            missing.getPoint().getPosition()));
+        }
+    }
 
-private void disproveAssumption(String reason) {
+    private void disproveAssumption(String reason) {
         Optional<Ledger> ledger = state.getLedgers().findPossibleRestore();
         // An unfinished forced ledger expects unknown receipts, and already takes the steps of a restore.
         if (ledger.isPresent() && !detected && state.permits(ShardOperation.TRUST_ROWS)) {

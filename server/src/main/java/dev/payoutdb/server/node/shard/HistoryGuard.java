@@ -1,11 +1,11 @@
 package dev.payoutdb.server.node.shard;
 
-import dev.payoutdb.core.proto.EpochHistory;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.NodeMetadata;
 import dev.payoutdb.core.runtime.Conditions;
@@ -51,9 +51,9 @@ public final class HistoryGuard implements Network, StateListener {
         long queriedAtMs = ShardContext.NEVER_MS;
 
         /** From the last report or fetch of a node, or 0. */
-int originFingerprint;
+        int originFingerprint;
 
-Peer(boolean isWitness) {
+        Peer(boolean isWitness) {
             this.isWitness = isWitness;
         }
     }
@@ -143,19 +143,26 @@ Peer(boolean isWitness) {
     }
 
     /** Data of format version 1 has no history ID, so only its first epoch start shows that {@code peer} is of another cluster. */
-private boolean hasOtherOrigin(Peer peer) {
-int ownFingerprint = state.getOriginFingerprint();
-return peer.history.getId() == 0 && !Histories.isEmpty(peer.history) && peer.originFingerprint != 0 && ownFingerprint != 0 && peer.originFingerprint != ownFingerprint;
-}
+    private boolean hasOtherOrigin(Peer peer) {
+        int ownFingerprint = state.getOriginFingerprint();
+        return peer.history.getId() == 0
+                && !Histories.isEmpty(peer.history)
+                && peer.originFingerprint != 0
+                && ownFingerprint != 0
+                && peer.originFingerprint != ownFingerprint;
+    }
 
-/** Returns whether this node has data of format version 1, and at least half of the nodes that it has heard have another cluster's. */
-public boolean isOriginDisputed() {
-long otherCount = peers.values().stream().filter(this::hasOtherOrigin).count();
-long sameCount = 1 + peers.values().stream().filter(peer -> peer.originFingerprint == state.getOriginFingerprint()).count();
-return own.getId() == 0 && otherCount >= sameCount;
-}
+    /** Returns whether this node has data of format version 1, and at least half of the nodes that it has heard have another cluster's. */
+    public boolean isOriginDisputed() {
+        long otherCount = peers.values().stream().filter(this::hasOtherOrigin).count();
+        long sameCount = 1
+                + peers.values().stream()
+                        .filter(peer -> peer.originFingerprint == state.getOriginFingerprint())
+                        .count();
+        return own.getId() == 0 && otherCount >= sameCount;
+    }
 
-private boolean isKnownEmpty(String node) {
+    private boolean isKnownEmpty(String node) {
         if (node.equals(environment.processName())) {
             return Histories.isEmpty(own);
         }
@@ -245,14 +252,16 @@ private boolean isKnownEmpty(String node) {
             return false;
         }
         if (envelope.hasFollowerReport() || envelope.hasFetch()) {
-EpochHistory epochs = envelope.hasFetch() ? envelope.getFetch().getEpochHistory() : envelope.getFollowerReport().getEpochHistory();
-peer.originFingerprint = epochs.getOriginFingerprint();
-}
-if (hasOtherOrigin(peer)) {
-return false;
-}
-if (!confirmed) {
-confirmed = envelope.hasPrimaryAnnouncement() || isConfirmedByWitnesses(own);
+            EpochHistory epochs = envelope.hasFetch()
+                    ? envelope.getFetch().getEpochHistory()
+                    : envelope.getFollowerReport().getEpochHistory();
+            peer.originFingerprint = epochs.getOriginFingerprint();
+        }
+        if (hasOtherOrigin(peer)) {
+            return false;
+        }
+        if (!confirmed) {
+            confirmed = envelope.hasPrimaryAnnouncement() || isConfirmedByWitnesses(own);
         }
         boolean carriesData = envelope.hasFetchReply() || envelope.hasSnapshotPage();
         return !carriesData || canCopyFrom(peer.history);
@@ -302,10 +311,15 @@ confirmed = envelope.hasPrimaryAnnouncement() || isConfirmedByWitnesses(own);
         boolean isForeign = !confirmed
                 && (countIncompatibleWitnesses() >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
         peers.forEach((name, peer) -> {
-if (isRecent(peer) && hasOtherOrigin(peer) && !isOriginDisputed()) {
-DamageConditions.reportForeign(sink, name, formatOrigin(peer.originFingerprint), "shard " + shard, formatOrigin(state.getOriginFingerprint()));
-}
-if (!isRecent(peer) || Histories.areCompatible(own, peer.history)) {
+            if (isRecent(peer) && hasOtherOrigin(peer) && !isOriginDisputed()) {
+                DamageConditions.reportForeign(
+                        sink,
+                        name,
+                        formatOrigin(peer.originFingerprint),
+                        "shard " + shard,
+                        formatOrigin(state.getOriginFingerprint()));
+            }
+            if (!isRecent(peer) || Histories.areCompatible(own, peer.history)) {
                 return;
             }
             if (isForeign) {
@@ -317,10 +331,10 @@ if (!isRecent(peer) || Histories.areCompatible(own, peer.history)) {
     }
 
     private static String formatOrigin(int fingerprint) {
-return "0.3.0/%06x".formatted(fingerprint);
-}
+        return "0.3.0/%06x".formatted(fingerprint);
+    }
 
-private void reportForeign(Conditions.Sink sink, String process, History stored, History expected) {
+    private void reportForeign(Conditions.Sink sink, String process, History stored, History expected) {
         DamageConditions.reportForeign(
                 sink, process, Histories.formatId(stored), "shard " + shard, Histories.formatId(expected));
     }

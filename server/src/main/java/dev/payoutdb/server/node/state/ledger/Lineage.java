@@ -52,7 +52,8 @@ final class Lineage {
                 .hash()
                 .asLong();
         hashesByEpoch.put(ledger.getEpoch(), hash);
-        history = EpochHistory.newBuilder().setOriginFingerprint(originFingerprint)
+        history = EpochHistory.newBuilder()
+                .setOriginFingerprint(originFingerprint)
                 .setLastEpoch(ledger.getEpoch())
                 .setHash(hash)
                 .build();
