@@ -363,12 +363,22 @@ paths:
       tags: [payouts]
       summary: Reissue up to 10,000 payouts
       description: >-
-        Not atomic. Each result has the replacement.
+        Not atomic. Each result has the replacement. With `dry_run`, nothing changes, and each result is the payout that would
+        be reissued, or the refusal.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [idempotency_keys]
+              properties:
+                idempotency_keys:
+                  {type: array, minItems: 1, maxItems: 10000, items: {$ref: '#/components/schemas/IdempotencyKey'}}
+                dry_run: {type: boolean}
       responses:
         '200':
           description: One result for each key, in order.
@@ -1475,7 +1485,7 @@ components:
     Payout:
       type: object
       required: [idempotency_key, account_id, amount_minor, currency, destination, state, version, receipt_id,
-                 created_at, updated_at, commit, location, gap]
+                 created_at, updated_at, commit, location, gap, wage_status, allowed_actions]
       properties:
         idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
         account_id: {$ref: '#/components/schemas/AccountId'}
@@ -1524,6 +1534,22 @@ components:
         owed:
           description: It is pending or uncertain, or has failed and is neither replaced, cancelled on request nor written off.
           type: boolean
+        wage_status:
+          description: >-
+            What the payout says about its wage. A new payout may pay the wage only if this is `failed` or `cancelled`. See
+            "A wage's status" in pay-runs.md.
+          type: string
+          enum: [pending, uncertain, paid, paid_earlier, replaced, failed, disputed, cancelled, cancelled_disputed, written_off]
+        allowed_actions:
+          description: >-
+            The requests that apply to the payout, as of this read. They can change without a new `version`. `cancel` is refused
+            once the payout is in a batch. After a restore, and for payouts of releases before 0.5.0, the account's other payouts
+            can still forbid `replace` or `reissue`, which only the request or its dry run checks.
+          type: array
+          items:
+            type: string
+            enum: [cancel, resolve_as_paid, resolve_as_declined, resolve_as_cancelled, settle_conflict, replace, reissue, write_off]
+        reissue_refusal: {type: string, description: Why `allowed_actions` has `replace` and not `reissue`.}
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         submitted_by: {type: string, description: The name of the credential that first submitted it.}
         decline_code: {type: string, description: The bank's code for a decline.}
@@ -1538,7 +1564,7 @@ components:
         cancellation: {$ref: '#/components/schemas/Attribution', description: Who stopped it or its pay run.}
         write_off: {$ref: '#/components/schemas/Attribution'}
         cancellation_group:
-          description: Present if the state is `cancelled`. What the payout means for a corrected file, if its pay run is cancelled.
+          description: Present if the state is `cancelled`, and on every payout in the listing of a cancelled pay run. What the payout means for a corrected file, if its pay run is cancelled.
           type: string
           enum: [stopped, cancelled_earlier, undecided, too_late, superseded]
         conflict:

@@ -80,7 +80,6 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The API does not show a deferred cancellation", withExceptions = AssertionError.class)
     void omitsADeclinedPayoutWithADeferredCancellationFromADryRun() throws Exception {
         startClusterInFirstRead();
         PayoutRequest request = new PayoutRequest("wage", "w7", 1200, "USD", DESTINATION);

@@ -19,9 +19,9 @@ class RepeatedReissueTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "'state': 'declined', 'owed': true",
-                "'state': 'cancelled', 'owed': true",
-                "'state': 'cancelled', 'cancellation': {'actor': 'a', 'reason': 'r'}"
+                "'state': 'declined', 'owed': true, 'wage_status': 'failed'",
+                "'state': 'cancelled', 'owed': true, 'wage_status': 'disputed'",
+                "'state': 'cancelled', 'cancellation': {'actor': 'a', 'reason': 'r'}, 'wage_status': 'cancelled'"
             })
     void failsIfLastReplacementHasFailed(String fields) throws IOException {
         assertThat(repeatReissue(fields, ScriptedRouter.NOT_FOUND).expectExit(4).output())
@@ -36,11 +36,11 @@ class RepeatedReissueTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "'state': 'paid'",
-                "'state': 'pending', 'owed': true",
-                "'state': 'declined', 'write_off': {'actor': 'a', 'reason': 'r'}",
-                "'state': 'cancelled'",
-                "'state': 'cancelled', 'cancellation': {'actor': 'a', 'reason': 'r'}, 'cancellation_group': 'superseded'"
+                "'state': 'paid', 'wage_status': 'paid'",
+                "'state': 'pending', 'owed': true, 'wage_status': 'pending'",
+                "'state': 'declined', 'write_off': {'actor': 'a', 'reason': 'r'}, 'wage_status': 'written_off'",
+                "'state': 'cancelled', 'wage_status': 'paid_earlier'",
+                "'state': 'cancelled', 'cancellation': {'actor': 'a', 'reason': 'r'}, 'cancellation_group': 'superseded', 'wage_status': 'paid_earlier'"
             })
     void succeedsIfLastReplacementNeedsNoReissue(String fields) throws IOException {
         assertThat(repeatReissue(fields, ScriptedRouter.NOT_FOUND).expectExit(0).output())

@@ -156,6 +156,17 @@ public final class Session {
                 tokens);
     }
 
+    /** A dry run of {@link #reissuePayouts}. Each result is the payout that would be reissued, or the refusal. */
+    public List<Result> checkReissues(List<String> idempotencyKeys) {
+        return executor.executeBulk(
+                idempotencyKeys,
+                batch -> new ApiRequest(
+                        ApiRequest.Kind.READ,
+                        "/v1/payout-reissues",
+                        Map.of("idempotency_keys", batch, "dry_run", true)),
+                tokens);
+    }
+
     /** Declares a payroll file, which is admitted or refused as a whole before any of its rows is paid. */
     public PayFileClient declarePayFile(PayFileRequest request) {
         return openPayFile(executor.execute(

@@ -14,6 +14,7 @@ public final class AdminRequests {
                 || request.hasListPayouts()
                 || request.hasListActions()
                 || request.hasListChanges()
+                || request.hasCheckReissues()
                 || (request.hasPayRun()
                         && !request.getPayRun().hasCancel()
                         && !request.getPayRun().hasClose()

@@ -63,6 +63,7 @@ public final class ActionsCommand extends OperatorCommand {
                                 null,
                                 null,
                                 null,
+                                null,
                                 null)));
         List<Integer> shards = shard != null
                 ? List.of(shard)

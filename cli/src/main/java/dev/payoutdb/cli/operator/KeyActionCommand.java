@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -126,6 +127,11 @@ abstract class KeyActionCommand extends OperatorCommand {
         return Optional.empty();
     }
 
+    /** Returns the request with which the cluster evaluates a dry run. Its results are the payouts that it would act on. */
+    Optional<Function<List<String>, List<Result>>> findDryRunCheck(PayoutdbClient client) {
+        return Optional.empty();
+    }
+
     /** Returns why the command must not act on {@code payout}, which has changed since its row was exported. */
     Optional<String> findStaleRowRefusal(Payout payout) {
         return Optional.empty();
@@ -182,8 +188,7 @@ abstract class KeyActionCommand extends OperatorCommand {
                 selectedKeys.append(payout == null ? row : new KeyFile.Row(row.idempotencyKey(), payout.version()));
                 keyCount.incrementAndGet();
                 if (payout != null) {
-                    totals.add(new Total(
-                            null, payout.state(), payout.currency(), 1, BigInteger.valueOf(payout.amountMinor()), ""));
+                    totals.add(createTotal(payout));
                 }
             });
             Report report = new Report(isDryRun, totals.build(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
@@ -194,7 +199,12 @@ abstract class KeyActionCommand extends OperatorCommand {
                 terminal.printNote("warning: The totals lack %s payouts whose shards are unavailable."
                         .formatted(Text.formatCount(unreadCount)));
             }
-            if (!json && selectedCount > 0) {
+            Optional<Function<List<String>, List<Result>>> check =
+                    findDryRunCheck(client).filter(_ -> isDryRun);
+            if (check.isPresent()) {
+                report = checkSelection(selectedKeys, check.get());
+            }
+            if (!json && !report.selected().isEmpty()) {
                 terminal.printTable(PayRunCommand.createTotalsTable(report.selected()));
             }
             if (isDryRun || selectedCount == 0) {
@@ -222,6 +232,38 @@ abstract class KeyActionCommand extends OperatorCommand {
             printReport(report, terminal);
             return exitCode;
         }
+    }
+
+    private static Total createTotal(Payout payout) {
+        return new Total(null, payout.state(), payout.currency(), 1, BigInteger.valueOf(payout.amountMinor()), "");
+    }
+
+    /** Returns the totals of the payouts that {@code check} accepts. A refusal is an answer, and so does not fail the dry run. */
+    private Report checkSelection(SpillFile<KeyFile.Row> selectedKeys, Function<List<String>, List<Result>> check)
+            throws IOException {
+        TotalsBuilder totals = new TotalsBuilder();
+        Map<String, Long> counts = new TreeMap<>();
+        List<KeyResult> refusals = new ArrayList<>();
+        for (List<KeyFile.Row> rows = selectedKeys.readNext(BATCH_SIZE);
+                !rows.isEmpty();
+                rows = selectedKeys.readNext(BATCH_SIZE)) {
+            Iterator<KeyFile.Row> remaining = rows.iterator();
+            for (Result result :
+                    check.apply(rows.stream().map(KeyFile.Row::idempotencyKey).toList())) {
+                String key = remaining.next().idempotencyKey();
+                Problem error = result.error();
+                if (error == null) {
+                    totals.add(createTotal(result.getOrThrow()));
+                    continue;
+                }
+                exitCode = error.isTransient() ? ExitCodes.UNAVAILABLE : exitCode;
+                counts.merge(error.code(), 1L, Long::sum);
+                if (refusals.size() < MAX_SHOWN_COUNT) {
+                    refusals.add(new KeyResult(key, error.code(), error.detail()));
+                }
+            }
+        }
+        return new Report(true, totals.build(), counts, refusals, List.of());
     }
 
     private void readSelection(PayoutdbClient client, BiConsumer<KeyFile.Row, @Nullable Payout> consumer)
@@ -470,7 +512,10 @@ abstract class KeyActionCommand extends OperatorCommand {
                     .collect(Collectors.joining(", ")));
             if (report.counts().values().stream().mapToLong(Long::longValue).sum()
                     > report.failures().size() + report.successes().size()) {
-                terminal.printNote("Not every key is shown. --report F lists all. Running the command again is safe.");
+                terminal.printNote(
+                        isDryRun
+                                ? "Not every refused key is shown."
+                                : "Not every key is shown. --report F lists all. Running the command again is safe.");
             }
         }
     }

@@ -12,7 +12,6 @@ import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Attribution;
 import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.PayRun;
-import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Total;
 import java.io.IOException;
@@ -228,7 +227,7 @@ public final class PayRunCommand {
                     .formatted(Text.formatCount(run.stoppedCount()), Text.formatCount(run.countTooLate())));
             if (run.countTooLate() > 0) {
                 terminal.printTable(PayoutCommand.createTable(runClient.listPayouts(null).stream()
-                        .filter(payout -> isTooLate(payout, run))
+                        .filter(payout -> payout.cancellationGroup() == CancellationGroup.TOO_LATE)
                         .limit(Math.min(run.countTooLate(), MAX_SHOWN_COUNT))
                         .toList()));
                 terminal.printLine("payoutdb pay-run export writes every payout with its cancellation_group.");
@@ -254,19 +253,6 @@ public final class PayRunCommand {
                         "%s are undecided: each may still be paid, or be stopped. Do not pay a corrected file yet. payoutdb pay-run list --owed shows them. Replace or write off those that are cancelled. Write off any that a corrected file has already paid. Repeat this command until none is undecided."
                                 .formatted(Text.formatCount(run.undecidedCount())));
             }
-        }
-
-        /** Returns whether the bank has answered the payout, or its wage is paid in another way. */
-        private static boolean isTooLate(Payout payout, PayRun run) {
-            return switch (payout.state()) {
-                case PENDING, UNCERTAIN -> false;
-                case PAID -> true;
-                case DECLINED, CANCELLED ->
-                    payout.replacedBy() != null
-                            ? run.replacedElsewhereCount() > 0
-                            : payout.state() == PayoutState.DECLINED
-                                    || payout.cancellationGroup() == CancellationGroup.TOO_LATE;
-            };
         }
     }
 }

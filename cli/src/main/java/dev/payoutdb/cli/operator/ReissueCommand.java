@@ -5,7 +5,6 @@ import com.google.common.collect.SetMultimap;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
-import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Problem;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ public final class ReissueCommand extends KeyActionCommand {
 
     @Override
     String getQuestionFormat() {
-        return "Reissue %s payouts? Those that may be paid, are written off or are in a cancelled run are refused.";
+        return "Reissue %s payouts? Some may be refused, as after the closure of the account: --dry-run lists those.";
     }
 
     @Override
@@ -86,22 +86,22 @@ public final class ReissueCommand extends KeyActionCommand {
     }
 
     private static Optional<Problem> findFailure(Payout lastReplacement) {
-        PayoutState state = lastReplacement.state();
-        boolean isCancelledOnRequest = lastReplacement.cancellation() != null
-                && lastReplacement.writeOff() == null
-                && lastReplacement.cancellationGroup() != CancellationGroup.SUPERSEDED;
-        if ((state != PayoutState.DECLINED && state != PayoutState.CANCELLED)
-                || (!lastReplacement.owed() && !isCancelledOnRequest)) {
+        String advice = switch (lastReplacement.wageStatus()) {
+            case FAILED, DISPUTED -> " and still owed. Reissue, replace or write off that one";
+            case CANCELLED, CANCELLED_DISPUTED -> " on request";
+            case PENDING, UNCERTAIN, PAID, PAID_EARLIER, REPLACED, WRITTEN_OFF, UNKNOWN -> null;
+        };
+        if (advice == null) {
             return Optional.empty();
         }
         String detail = "The payout was reissued before, so nothing was sent. Its last replacement, %s, is %s%s."
-                .formatted(
-                        lastReplacement.idempotencyKey(),
-                        state,
-                        lastReplacement.owed()
-                                ? " and still owed. Reissue, replace or write off that one"
-                                : " on request");
+                .formatted(lastReplacement.idempotencyKey(), lastReplacement.state(), advice);
         return Optional.of(new Problem(409, "precondition_failed", detail, null, null, null));
+    }
+
+    @Override
+    Optional<Function<List<String>, List<Result>>> findDryRunCheck(PayoutdbClient client) {
+        return Optional.of(keys -> client.openSession().checkReissues(keys));
     }
 
     @Override

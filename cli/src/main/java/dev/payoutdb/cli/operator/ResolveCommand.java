@@ -14,10 +14,9 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
-import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.GapLedger;
-import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutAction;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.client.model.Resolution;
@@ -144,8 +143,8 @@ final class ResolveCommand extends OperatorCommand {
             Optional<String> mismatch = bankAnswer.findMismatch(payout);
             if (mismatch.isPresent()) {
                 recordFailure(answer, mismatch.get(), ExitCodes.ATTENTION, terminal);
-            } else if (payout.state() != answer.state() || mayLackResolution(operator, payout)) {
-                String refusal = mayLackResolution(operator, payout) ? "" : findRefusal(answer, payout);
+            } else if (payout.state() != answer.state() || isAllowed(answer, payout)) {
+                String refusal = findRefusal(answer, payout, operator);
                 if (refusal.isEmpty()) {
                     // Only the shard can tell whether the file's version is from its lost records.
                     long version = answer.expectedVersion() == ResolutionFile.CURRENT_VERSION
@@ -164,31 +163,32 @@ final class ResolveCommand extends OperatorCommand {
         }
     }
 
-    /** Returns whether {@code payout} may look unsent only because its batch and its resolution are lost. */
-    private boolean mayLackResolution(OperatorClient operator, Payout payout) {
-        return (payout.state() == PayoutState.PENDING || payout.cancellationGroup() == CancellationGroup.STOPPED)
-                && payout.resolution() == null
-                && awaitsLostOrders(operator, payout.commit().shard());
-    }
-
     private synchronized boolean awaitsLostOrders(OperatorClient operator, int shard) {
         return awaitsLostOrdersByShard.computeIfAbsent(
                 shard, _ -> operator.listLedgers(shard).stream().anyMatch(GapLedger::awaitsResume));
     }
 
+    private static boolean isAllowed(Resolution answer, Payout payout) {
+        return switch (answer.state()) {
+            case PAID -> payout.allowedActions().contains(PayoutAction.RESOLVE_AS_PAID);
+            case DECLINED -> payout.allowedActions().contains(PayoutAction.RESOLVE_AS_DECLINED);
+            case CANCELLED -> payout.allowedActions().contains(PayoutAction.RESOLVE_AS_CANCELLED);
+            case PENDING, UNCERTAIN -> false;
+        };
+    }
+
     /** Returns why the shard would refuse {@code answer}, or an empty string. */
-    static String findRefusal(Resolution answer, Payout payout) {
-        boolean isUnresolved = payout.gap() != null && payout.gap().status() == GapStatus.UNRESOLVED;
-        boolean cancelsRecordedDecline = answer.state() == PayoutState.CANCELLED
-                && payout.state() == PayoutState.DECLINED
-                && payout.receiptId() == null;
-        if (payout.state() != PayoutState.UNCERTAIN
-                && !(payout.state() == PayoutState.PENDING && isUnresolved)
-                && !cancelsRecordedDecline) {
-            return "The payout is %s. Only an uncertain or unresolved one can be resolved.".formatted(payout.state());
+    private String findRefusal(Resolution answer, Payout payout, OperatorClient operator) {
+        if (!isAllowed(answer, payout)) {
+            return payout.allowedActions().contains(PayoutAction.RESOLVE_AS_PAID)
+                    ? "The bank may have paid this key: see conflicting_receipts. If the bank confirms that they moved no money, settle the conflict with receipts_reversed first."
+                    : "The payout is %s. Only an uncertain or unresolved one can be resolved."
+                            .formatted(payout.state());
         }
         return answer.expectedVersion() == ResolutionFile.CURRENT_VERSION
                         || answer.expectedVersion() == payout.version()
+                        || (payout.state() != PayoutState.UNCERTAIN
+                                && awaitsLostOrders(operator, payout.commit().shard()))
                 ? ""
                 : "The payout has changed since the export. Export it again, and check the bank's answer.";
     }
@@ -232,7 +232,7 @@ final class ResolveCommand extends OperatorCommand {
         Map<String, Payout> payouts = findPayouts(client, List.copyOf(conflicts.keySet()));
         conflicts.forEach((resolution, problem) -> {
             Payout payout = payouts.get(resolution.idempotencyKey());
-            if (payout == null || payout.state() != resolution.state() || mayLackResolution(operator, payout)) {
+            if (payout == null || payout.state() != resolution.state() || isAllowed(resolution, payout)) {
                 recordFailure(resolution, problem.detail(), ExitCodes.ATTENTION, terminal);
             }
         });

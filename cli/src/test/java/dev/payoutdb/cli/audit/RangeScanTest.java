@@ -58,7 +58,7 @@ class RangeScanTest {
 
     private static Shard createShard(int shard, Long position) {
         Shard.Node node = new Shard.Node(
-                "node", "primary", true, "east", 1L, position, position == null ? null : position / 3, 0L);
+                "node", "primary", true, "east", 1L, position, position == null ? null : position / 3, 0L, null);
         return new Shard(
                 shard,
                 1,

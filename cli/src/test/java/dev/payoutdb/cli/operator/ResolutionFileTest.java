@@ -3,14 +3,14 @@ package dev.payoutdb.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.ApiJson;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Resolution;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -96,7 +96,7 @@ class ResolutionFileTest {
             quoteCharacter = '"')
     void comparesTheRowWithThePayout(String cells, @Nullable String expectedColumn) throws IOException {
         String text = "idempotency_key;version;amount;currency;account_number;state\nk;7;%s\n".formatted(cells);
-        Payout payout = createPayout(PayoutState.UNCERTAIN, null);
+        Payout payout = createPayout();
         Optional<String> mismatch = readAnswers(text, "--as=paid").getFirst().findMismatch(payout);
         if (expectedColumn == null) {
             assertThat(mismatch).isEmpty();
@@ -126,37 +126,11 @@ class ResolutionFileTest {
                 .hasMessageContaining("paid in two different rows");
     }
 
-    @Test
-    void cancelsADeclineOnlyIfNoReceiptProvesIt() {
-        Resolution answer = new Resolution("k", PayoutState.CANCELLED, 7, "case 1");
-        assertThat(ResolveCommand.findRefusal(answer, createPayout(PayoutState.DECLINED, null)))
-                .isEmpty();
-        assertThat(ResolveCommand.findRefusal(answer, createPayout(PayoutState.DECLINED, "receipt")))
-                .isNotEmpty();
-    }
-
-    private static Payout createPayout(PayoutState state, @Nullable String receiptId) {
-        return new Payout(
-                "k",
-                "account",
-                150_000,
-                "USD",
-                new Destination("011000015", "****6789", "Holder"),
-                null,
-                null,
-                null,
-                null,
-                state,
-                7,
-                receiptId,
-                Instant.EPOCH,
-                Instant.EPOCH,
-                new Payout.Commit(0, 1, 1),
-                "primary",
-                null,
-                null,
-                false,
-                false);
+    private static Payout createPayout() throws IOException {
+        return ApiJson.decode("""
+                {"idempotency_key": "k", "account_id": "account", "amount_minor": 150000, "currency": "USD", "state": "uncertain", "version": 7,
+                 "destination": {"routing_number": "011000015", "account_number": "****6789", "holder_name": "Holder"}}
+                """.getBytes(StandardCharsets.UTF_8), Payout.class);
     }
 
     private List<Resolution> readFile(String text, String... options) throws IOException {

@@ -18,34 +18,4 @@ public record OperatorAction(
         @Nullable String bankConfirmation,
         @Nullable List<String> withholdKeys,
         @Nullable List<String> releaseAccounts,
-        @Nullable String payRunId) {
-    /** Creates an action that concerns no pay run. */
-    public OperatorAction(
-            int shard,
-            long position,
-            Instant recordedAt,
-            String action,
-            String actor,
-            String reason,
-            @Nullable String ledgerId,
-            @Nullable String idempotencyKey,
-            @Nullable PayoutState state,
-            @Nullable String bankConfirmation,
-            @Nullable List<String> withholdKeys,
-            @Nullable List<String> releaseAccounts) {
-        this(
-                shard,
-                position,
-                recordedAt,
-                action,
-                actor,
-                reason,
-                ledgerId,
-                idempotencyKey,
-                state,
-                bankConfirmation,
-                withholdKeys,
-                releaseAccounts,
-                null);
-    }
-}
+        @Nullable String payRunId) {}

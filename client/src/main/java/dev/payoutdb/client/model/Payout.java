@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param bankReturn set if the bank paid it and the money came back; the state is then declined
  * @param conflict whether a receipt conflicts with the payout, and no operator has reviewed that
  * @param cancellation who stopped the payout or its pay run before it was sent
- * @param cancellationGroup null unless the state is cancelled
+ * @param cancellationGroup null unless the state is cancelled, or the payout is from the listing of a cancelled pay run
+ * @param allowedActions as of this read, because they can change without a new version
+ * @param reissueRefusal why a payout that may be replaced may not be reissued
  */
 public record Payout(
         String idempotencyKey,
@@ -51,61 +53,12 @@ public record Payout(
         @Nullable Attribution conflictSettlement,
         @Nullable Attribution cancellation,
         @Nullable Attribution writeOff,
-        @Nullable CancellationGroup cancellationGroup) {
-    /** Creates a payout that is in no pay run, and has no return, conflict or cancellation. */
-    public Payout(
-            String idempotencyKey,
-            String accountId,
-            long amountMinor,
-            String currency,
-            @Nullable Destination destination,
-            @Nullable String reference,
-            @Nullable Map<String, String> metadata,
-            @Nullable String replaces,
-            @Nullable String replacedBy,
-            PayoutState state,
-            long version,
-            @Nullable String receiptId,
-            Instant createdAt,
-            Instant updatedAt,
-            Commit commit,
-            String location,
-            @Nullable Gap gap,
-            @Nullable OperatorResolution resolution,
-            boolean lateReceipt,
-            boolean replayed) {
-        this(
-                idempotencyKey,
-                accountId,
-                amountMinor,
-                currency,
-                destination,
-                reference,
-                metadata,
-                replaces,
-                replacedBy,
-                state,
-                version,
-                receiptId,
-                createdAt,
-                updatedAt,
-                commit,
-                location,
-                gap,
-                resolution,
-                lateReceipt,
-                replayed,
-                state != PayoutState.PAID && replacedBy == null,
-                null,
-                null,
-                null,
-                null,
-                false,
-                null,
-                null,
-                null,
-                null,
-                null);
+        @Nullable CancellationGroup cancellationGroup,
+        WageStatus wageStatus,
+        List<PayoutAction> allowedActions,
+        @Nullable String reissueRefusal) {
+    public Payout {
+        allowedActions = allowedActions == null ? List.of() : List.copyOf(allowedActions);
     }
 
     /** The bank's record that the money came back, with a code such as {@code R02}. */
@@ -131,9 +84,5 @@ public record Payout(
             String actor,
             String reason,
             String bankConfirmation,
-            @Nullable PayoutState state) {
-        public OperatorResolution(String actor, String reason, String bankConfirmation) {
-            this(actor, reason, bankConfirmation, null);
-        }
-    }
+            @Nullable PayoutState state) {}
 }

@@ -55,19 +55,7 @@ public record Shard(
             @Nullable Long appliedPosition,
             @Nullable Long payoutCount,
             @Nullable Long stalenessMs,
-            @Nullable Long appliedEpoch) {
-        public Node(
-                String name,
-                String role,
-                boolean candidate,
-                String site,
-                @Nullable Long epoch,
-                @Nullable Long appliedPosition,
-                @Nullable Long payoutCount,
-                @Nullable Long stalenessMs) {
-            this(name, role, candidate, site, epoch, appliedPosition, payoutCount, stalenessMs, null);
-        }
-    }
+            @Nullable Long appliedEpoch) {}
 
     /** A witness as the primary sees it. */
     public record Witness(

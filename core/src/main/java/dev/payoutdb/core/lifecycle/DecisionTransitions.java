@@ -15,9 +15,7 @@ final class DecisionTransitions {
     static PayoutLifecycle apply(PayoutLifecycle state, PayoutEvent.DecisionEvent event) {
         return switch (event) {
             case PayoutEvent.Resolved(Decisions.Resolution resolution, boolean mayCloseUnsent) ->
-                findResolutionRefusal(state, resolution.state(), mayCloseUnsent).isEmpty()
-                        ? resolve(state, resolution)
-                        : state;
+                state.permitsResolution(resolution.state(), mayCloseUnsent) ? resolve(state, resolution) : state;
             case PayoutEvent.ConflictSettled settlement -> settleConflict(state, settlement);
             case PayoutEvent.Cancelled(Attribution requester) -> cancel(state, requester);
             case PayoutEvent.CancellationDeferred(Attribution requester) ->
@@ -29,11 +27,14 @@ final class DecisionTransitions {
         };
     }
 
-    static Optional<String> findResolutionRefusal(PayoutLifecycle state, PayoutState result, boolean mayCloseUnsent) {
-        boolean isResolvable = state.getState() == PayoutState.UNCERTAIN
+    static boolean isResolvable(PayoutLifecycle state, PayoutState result, boolean mayCloseUnsent) {
+        return state.getState() == PayoutState.UNCERTAIN
                 || (mayCloseUnsent && (state.isQueued() || state.isCancelledUnsent()))
                 || (result == PayoutState.CANCELLED && state.isDeclinedWithoutReceipt());
-        if (!isResolvable) {
+    }
+
+    static Optional<String> findResolutionRefusal(PayoutLifecycle state, PayoutState result, boolean mayCloseUnsent) {
+        if (!isResolvable(state, result, mayCloseUnsent)) {
             return Optional.of(
                     "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
                             .formatted(state.getState().name().toLowerCase(Locale.ROOT)));

@@ -141,6 +141,12 @@ public record PayoutLifecycle(
         };
     }
 
+    /** Returns whether a settlement would end an alarm, or reverse a conflicting receipt. */
+    public boolean permitsSettlement(boolean areReceiptsReversed) {
+        return conflicts.isOpen()
+                || (areReceiptsReversed && conflicts.findPaying().isPresent());
+    }
+
     /** Returns whether {@code event} would change this state. */
     public boolean isChangedBy(PayoutEvent event) {
         return !apply(event).equals(this);
@@ -202,6 +208,12 @@ public record PayoutLifecycle(
                 || (Conflicts.isArrival(conflict)
                         && bank instanceof BankResult.Returned returned
                         && returned.receiptId().equals(conflict.getReceiptId()));
+    }
+
+    /** Returns whether {@link #findResolutionRefusal} finds none, without formatting it for the many payouts that have a result. */
+    public boolean permitsResolution(PayoutState result, boolean mayCloseUnsent) {
+        return DecisionTransitions.isResolvable(this, result, mayCloseUnsent)
+                && findResolutionRefusal(result, mayCloseUnsent).isEmpty();
     }
 
     /** Returns why an operator may not record {@code result}. {@code mayCloseUnsent} is as in {@link PayoutEvent.Resolved}. */

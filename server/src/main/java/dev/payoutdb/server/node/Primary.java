@@ -357,6 +357,9 @@ final class Primary implements NodeRole, WitnessRetention {
             }
             case PAY_RUN ->
                 listingQueue.add(scope.guard(() -> payRuns.handleRequest(request.getPayRun(), open::sendReply)));
+            case CHECK_REISSUES ->
+                listingQueue.add(scope.guard(() ->
+                        open.sendReply(ReissueChecker.checkReissues(state, appender, request.getCheckReissues()))));
             case LIST_CHANGES, LIST_PAYOUTS ->
                 listingQueue.addAsynchronous(onComplete -> listPage(request, open::sendReply, onComplete));
             default -> open.sendReply(listings.list(request));

@@ -192,6 +192,7 @@ final class PayoutAudit {
                                                 logged.getEvidence().getIdempotencyKey(), findLastOutcomeNanos(logged))
                                 || isCancellationLost(logged)
                                 || hasPaidSibling(logged)
+                                || mayCorrectForeignPayment(logged)
                                 || withheldAccountIds.contains(
                                         logged.getEvidence().getAccountId()),
                         "uncertain-without-cause",
@@ -217,6 +218,19 @@ final class PayoutAudit {
                         || (cluster.hasGatewayCrashed(logged.getLastBatch())
                                 && !logged.isLastBatchRefused()
                                 && !cluster.getGrantMonitor().canAttest(logged)));
+    }
+
+    /** Returns whether another system has paid an earlier payout of the account that this cluster never batched. */
+    private boolean mayCorrectForeignPayment(PayoutModel logged) {
+        return logged.getEvidence().getReplaces().isEmpty()
+                && cluster
+                        .getModel(shard)
+                        .getAccountPayouts(logged.getEvidence().getAccountId())
+                        .stream()
+                        .takeWhile(earlier -> !earlier.equals(logged))
+                        .anyMatch(earlier -> earlier.getLastBatch() == null
+                                && cluster.getBank()
+                                        .isForeign(earlier.getEvidence().getIdempotencyKey()));
     }
 
     /** Returns when the last outcome of the payout's last batch was committed, or 0. */

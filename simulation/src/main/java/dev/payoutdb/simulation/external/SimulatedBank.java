@@ -505,7 +505,7 @@ public final class SimulatedBank {
                 arrivals.isEmpty() ? 0 : arrivals.getLast().visibleAtMs());
         Arrival arrival = new Arrival(
                 BankProvider.createReceipt(payout, "r" + arrivals.size(), declined).toBuilder()
-                        .setCode(declined ? "R03" : "")
+                        .setCode(declined ? "R17" : "")
                         .build(),
                 visibleAtMs);
         arrivals.add(arrival);

@@ -7,10 +7,12 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.server.node.admin.OperatorActions;
 import java.util.ArrayList;
@@ -43,6 +45,9 @@ public final class LogModel {
 
     /** The payment hashes of the returns that were read without a payout, by key. */
     private final SetMultimap<String, ByteString> returnedPaymentHashes = HashMultimap.create();
+
+    private final Set<String> writtenOffKeys = new HashSet<>();
+    private final Set<String> cancelledPayRunIds = new HashSet<>();
 
     private long promotedEpoch;
     private long pauseVersion;
@@ -107,6 +112,11 @@ public final class LogModel {
         return !ledgers.isEmpty() && ledgers.values().stream().allMatch(LedgerModel::isSignedOff);
     }
 
+    /** Returns whether no forced failover and no restore has lost records. */
+    public boolean hasWholeHistory() {
+        return ledgers.values().stream().noneMatch(LedgerModel::isForced);
+    }
+
     void applyRecord(CommittedRecord record) {
         LogRecord content = record.content();
         switch (content.getKindCase()) {
@@ -144,6 +154,7 @@ public final class LogModel {
         PayoutModel payout = new PayoutModel(record);
         String key = payout.getEvidence().getIdempotencyKey();
         verify(!payouts.containsKey(key), "second-record", "shard=%s committed key=%s twice", shard, key);
+        verifyReplacement(payout.getEvidence());
         payout.changePositions.add(record.position());
         // A whole return implies its receipt, whose own record then changes nothing.
         payout.hasReceipt =
@@ -159,6 +170,22 @@ public final class LogModel {
         keysByBodyPosition.put(record.position(), key);
         if (payout.getEvidence().getForcedLedgerEpoch() != 0) {
             getLedger(payout.getEvidence().getForcedLedgerEpoch()).getKeys().add(key);
+        }
+    }
+
+    /** After a loss of records, a replacement may be rebuilt or repeated behind the order that followed it. */
+    private void verifyReplacement(PayoutEvidence payout) {
+        PayoutModel original = payouts.get(payout.getReplaces());
+        if (original != null && hasWholeHistory()) {
+            String key = payout.getIdempotencyKey();
+            verify(!writtenOffKeys.contains(payout.getReplaces()), "written-off-payout-replaced", "key=%s", key);
+            verify(
+                    !Reissues.isReissue(key, payout.getReplaces())
+                            || !cancelledPayRunIds.contains(
+                                    original.getEvidence().getPayRunId()),
+                    "cancelled-pay-run-reissued",
+                    "key=%s",
+                    key);
         }
     }
 
@@ -263,6 +290,10 @@ public final class LogModel {
             pauseVersion = OperatorActions.computePauseVersion(Protos.createPoint(getEpoch(), position));
         } else if (action.hasSetOutboxPaused()) {
             awaitsLostOrders = false;
+        } else if (action.hasWriteOffIdempotencyKey()) {
+            writtenOffKeys.add(action.getWriteOffIdempotencyKey());
+        } else if (action.hasCancelPayRunId()) {
+            cancelledPayRunIds.add(action.getCancelPayRunId());
         } else if (action.hasSignOffLedgerEpoch()) {
             LedgerModel ledger = getLedger(action.getSignOffLedgerEpoch());
             boolean wasOpen = !ledger.isSignedOff();

@@ -257,6 +257,10 @@ public final class ReadChecker {
 
     private static StoredPayout keepVisibleFields(StoredPayout payout) {
         return payout.toBuilder()
+                // These describe the shard at the time of the read, and no version covers them.
+                .clearShardActions()
+                .clearReissueRefusal()
+                .clearPayRunCancelled()
                 .clearBatchPosition()
                 .clearWithheldBody()
                 .clearRefusalCount()

@@ -16,6 +16,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.CommittedRecord;
@@ -48,6 +49,11 @@ public final class Cancellations {
     private final Map<Subject, Acknowledgement> cancelledPayouts = new LinkedHashMap<>();
     private final Map<Subject, Acknowledgement> cancelledRuns = new LinkedHashMap<>();
 
+    /** The cancellations that a shard has recorded for payouts that it may have sent before. */
+    private final Map<Subject, Acknowledgement> deferredPayouts = new LinkedHashMap<>();
+
+    private final Map<Subject, Acknowledgement> writtenOffPayouts = new LinkedHashMap<>();
+
     private final Map<Subject, PayoutRequest> requestsBySubject = new HashMap<>();
 
     /** Whether an operator repeats the cancellations that a forced failover or a restore loses, so that those hold too. */
@@ -76,10 +82,38 @@ public final class Cancellations {
             if (code == AdminResult.Code.OK) {
                 verify(cluster.getBank().findReceipt(key) == null, "paid-payout-cancelled", "key=%s", key);
                 cancelledPayouts.put(new Subject(shard, key), createAcknowledgement(reply));
+            } else if (code == AdminResult.Code.OUTCOME_UNKNOWN
+                    && isDeferredAfterBatch(reply.getActionResults(0).getPayout())) {
+                cancelledPayouts.remove(new Subject(shard, key));
+                deferredPayouts.put(new Subject(shard, key), createAcknowledgement(reply));
+                cluster.getWorld().trace().countPath("client.cancel.deferred");
             }
             cluster.getWorld().trace().countPath("client.cancel." + code.name().toLowerCase(Locale.ROOT));
             onResult.accept(code);
         });
+    }
+
+    private static boolean isDeferredAfterBatch(StoredPayout payout) {
+        return payout.hasDeferredCancellation() && !PayoutRules.isProvenUnsent(payout);
+    }
+
+    /** Writes off {@code payout}, whose replacement must not enter a batch afterwards. */
+    public void writeOffPayout(PayoutEvidence payout) {
+        Subject subject = new Subject(getShard(payout.getAccountId()), payout.getIdempotencyKey());
+        OperatorActionList.Builder actions = OperatorActionList.newBuilder()
+                .addActions(OperatorAction.newBuilder()
+                        .setAttribution(REQUESTER)
+                        .setWriteOffIdempotencyKey(subject.name()));
+        operator.sendToPrimary(
+                subject.shard(),
+                AdminRequest.newBuilder().setAct(actions),
+                result -> Results.findValue(result)
+                        .filter(reply -> reply.getActionResultsCount() > 0
+                                && reply.getActionResults(0).getCode() == AdminResult.Code.OK)
+                        .ifPresent(reply -> {
+                            writtenOffPayouts.put(subject, createAcknowledgement(reply));
+                            cluster.getWorld().trace().countPath("client.write-off.ok");
+                        }));
     }
 
     /** Passes the shard's part of the run to {@code onResult}, or nothing if the cancellation was not acknowledged. */
@@ -159,14 +193,24 @@ public final class Cancellations {
                     "key=%s was batched after the acknowledgement %s",
                     key,
                     run);
-            findSurvivingPoint(cancelledRuns, shard, payout.getEvidence().getPayRunId())
-                    .ifPresent(point -> verify(
-                            batch.position() <= point.getPosition(),
-                            "cancelled-pay-run-sent",
-                            "key=%s was batched after %s",
-                            key,
-                            point));
+            verifyBatchPrecedes(
+                    findSurvivingPoint(
+                            cancelledRuns, shard, payout.getEvidence().getPayRunId()),
+                    batch,
+                    "cancelled-pay-run-sent",
+                    key);
+            verifyBatchPrecedes(findSurvivingPoint(deferredPayouts, shard, key), batch, "cancelled-payout-sent", key);
+            verifyBatchPrecedes(
+                    findSurvivingPoint(writtenOffPayouts, shard, request.getReplaces()),
+                    batch,
+                    "written-off-wage-sent",
+                    key);
         }
+    }
+
+    private static void verifyBatchPrecedes(Optional<LogPoint> order, CommittedRecord batch, String rule, String key) {
+        order.ifPresent(point ->
+                verify(batch.position() <= point.getPosition(), rule, "key=%s was batched after %s", key, point));
     }
 
     /** Checks the final row of a payout against the cancellations that were requested and acknowledged. */
@@ -175,12 +219,15 @@ public final class Cancellations {
         String key = evidence.getIdempotencyKey();
         verify(
                 !payout.hasCancelledBy()
+                        || payout.hasWrittenOffBy()
                         || requestedNames.contains(key)
                         || requestedNames.contains(evidence.getPayRunId()),
                 "cancelled-without-request",
                 "%s",
                 payout);
-        if (payout.hasCancelledBy() || isCancelled(getShard(evidence.getAccountId()), key)) {
+        // A resolution completes a deferred cancellation, and the simulated operator's resolutions may be false.
+        if ((payout.hasCancelledBy() && !payout.hasResolvedBy())
+                || isCancelled(getShard(evidence.getAccountId()), key)) {
             verify(
                     payout.getState() == PayoutState.CANCELLED
                             && cluster.getBank().findReceipt(key) == null,

@@ -1,5 +1,7 @@
 package dev.payoutdb.simulation.workload;
 
+import static dev.payoutdb.simulation.runtime.Violation.verify;
+
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -17,6 +19,7 @@ public final class PayRunWorkload {
     private static final long MAX_INTERVAL_MS = 300;
     private static final long MAX_CANCELLATION_DELAY_MS = 400;
     private static final int ACCOUNT_COUNT = 10;
+    private static final String CLOSED_ACCOUNT_CODE = "R02";
 
     private final Clients clients;
     private final SimulatedCluster cluster;
@@ -91,12 +94,39 @@ public final class PayRunWorkload {
             return;
         }
         if (payout.getState() == PayoutState.PAID && random.drawChance(0.1)) {
-            cluster.getBank().returnPayout(payout.getEvidence().getIdempotencyKey(), "R02");
+            cluster.getBank()
+                    .returnPayout(
+                            payout.getEvidence().getIdempotencyKey(),
+                            random.drawChance(0.2) ? CLOSED_ACCOUNT_CODE : "R06");
         } else if (payout.getState() == PayoutState.DECLINED
                 && Reissues.findRefusal(payout).isEmpty()) {
-            cluster.getWorld().trace().countPath("client.reissue");
-            createSession().writePayouts(List.of(Reissues.createRequest(payout)), _ -> {});
+            reissuePayout(payout);
         }
+    }
+
+    /** Some reissues race with a write-off. */
+    private void reissuePayout(StoredPayout payout) {
+        cluster.getWorld().trace().countPath("client.reissue");
+        if (random.drawChance(0.2)) {
+            cluster.getWorld()
+                    .scheduler()
+                    .schedule(
+                            random.nextLong(MAX_CANCELLATION_DELAY_MS),
+                            () -> cancellations.writeOffPayout(payout.getEvidence()));
+        }
+        createSession().writePayouts(List.of(Reissues.createRequest(payout)), results -> {
+            // A forced failover may have lost the return.
+            boolean isForbidden = payout.getBankReturn().getCode().equals(CLOSED_ACCOUNT_CODE)
+                    && cluster.getModel(cluster.getTopology()
+                                    .getShardMap()
+                                    .getAccountShard(payout.getEvidence().getAccountId()))
+                            .hasWholeHistory();
+            verify(
+                    !isForbidden || Results.findValue(results.getFirst()).isEmpty(),
+                    "closed-account-reissued",
+                    "key=%s",
+                    payout.getEvidence().getIdempotencyKey());
+        });
     }
 
     private Session createSession() {

@@ -402,10 +402,10 @@ class BankBehaviorTest extends Scenario {
         start(seed);
         String key = writePayout();
         awaitState(key, PayoutState.PAID);
-        bank.returnPayout(key, "R02");
+        bank.returnPayout(key, "R06");
         awaitPromotionAfter(firstPrimary::crash);
         assertThat(awaitState(key, PayoutState.DECLINED).getBankReturn().getCode())
-                .isEqualTo("R02");
+                .isEqualTo("R06");
         assertThat(readPayout(key).getConflictingReceiptsList()).isEmpty();
     }
 }

@@ -112,7 +112,7 @@ class BankEchoTest extends ForcedScenario {
         PayoutRequest lost = writeLostPayout();
         bank.addLogEntry(BankProvider.createReceipt(lost, "receipt", false));
         bank.addLogEntry(
-                BankProvider.createReturn(lost.toBuilder().setAmountMinor(1).build(), "return", "receipt", "R02"));
+                BankProvider.createReturn(lost.toBuilder().setAmountMinor(1).build(), "return", "receipt", "R06"));
 
         rebuildFromTheLog();
 

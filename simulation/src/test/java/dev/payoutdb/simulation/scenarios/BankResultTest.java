@@ -66,10 +66,10 @@ class BankResultTest extends Scenario {
         start(seed);
         List<String> keys = writePayouts(2);
         keys.forEach(key -> awaitState(key, PayoutState.PAID));
-        bank.returnPayout(keys.getFirst(), "R02");
+        bank.returnPayout(keys.getFirst(), "R06");
         bank.returnPayout(
                 keys.getLast(),
-                "R02",
+                "R06",
                 request -> request.toBuilder()
                         .setAmountMinor(request.getAmountMinor() / 2)
                         .build());

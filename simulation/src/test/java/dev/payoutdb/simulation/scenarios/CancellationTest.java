@@ -18,6 +18,7 @@ import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.router.AccountKeys;
 import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -29,11 +30,15 @@ import dev.payoutdb.simulation.workload.Cancellations;
 import dev.payoutdb.simulation.workload.ChangeFeedReader;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cancellations of payouts and pay runs, racing with batches and failovers. */
 class CancellationTest extends ForcedScenario {
@@ -247,7 +252,7 @@ class CancellationTest extends ForcedScenario {
             PayoutRequest original = submitPayout(payRunId);
             String key = original.getIdempotencyKey();
             awaitState(key, PayoutState.PAID);
-            cluster.getBank().returnPayout(key, "R02");
+            cluster.getBank().returnPayout(key, "R06");
             awaitState(key, PayoutState.DECLINED);
             PayoutRequest replacement = original.toBuilder()
                     .setIdempotencyKey(key + "-corrected")
@@ -268,6 +273,40 @@ class CancellationTest extends ForcedScenario {
                     .as("delay_ms=%d", delayMs)
                     .isEqualTo(isStopped ? 1 : 0);
         }
+    }
+
+    /** The monitor fails if a reissue is committed behind either order. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesAReissueThatFollowsAnUnappliedOrder(boolean isWriteOff) {
+        start(1);
+        Set<Boolean> outcomes = new HashSet<>();
+        for (long delayMs = 0; delayMs <= 200; delayMs += 4) {
+            String payRunId = RUN + delayMs;
+            String key = submitPayout(payRunId).getIdempotencyKey();
+            awaitState(key, PayoutState.PAID);
+            cluster.getBank().returnPayout(key, "R06");
+            StoredPayout returned = awaitState(key, PayoutState.DECLINED);
+            List<Result<WrittenPayout>> results = new ArrayList<>();
+
+            cluster.getWorld().scheduler().schedule(delayMs, () -> {
+                if (isWriteOff) {
+                    cancellations.writeOffPayout(returned.getEvidence());
+                } else {
+                    cancellations.cancelPayRun(0, payRunId, _ -> {});
+                }
+            });
+
+            createSession().writePayouts(List.of(Reissues.createRequest(returned)), results::addAll);
+            runUntil("the reissue is answered", () -> !results.isEmpty());
+
+            boolean isAccepted = results.getFirst() instanceof Result.Success;
+            if (!isAccepted) {
+                assertError(results.getFirst(), ErrorCode.INVALID_REQUEST);
+            }
+            outcomes.add(isAccepted);
+        }
+        assertThat(outcomes).containsExactlyInAnyOrder(true, false);
     }
 
     @SeededTest
@@ -308,7 +347,7 @@ class CancellationTest extends ForcedScenario {
         stallReplication();
         PayoutRequest original = submitPayout(RUN);
         awaitState(original.getIdempotencyKey(), PayoutState.PAID);
-        cluster.getBank().returnPayout(original.getIdempotencyKey(), "R02");
+        cluster.getBank().returnPayout(original.getIdempotencyKey(), "R06");
         StoredPayout returned = awaitState(original.getIdempotencyKey(), PayoutState.DECLINED);
         String reissueKey = write(createSession(), Reissues.createRequest(returned));
         awaitReceipts(List.of(reissueKey));

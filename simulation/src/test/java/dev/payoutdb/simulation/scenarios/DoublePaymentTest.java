@@ -52,7 +52,7 @@ class DoublePaymentTest extends ForcedScenario {
         cluster.runFor(3_000);
         ShardBackup backup = ShardBackup.create(westReplica);
         for (int index = 0; index < returnCount; index++) {
-            bank.returnPayout(key, "R02");
+            bank.returnPayout(key, "R06");
             key = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.DECLINED)));
             awaitState(key, PayoutState.PAID);
         }
@@ -88,7 +88,7 @@ class DoublePaymentTest extends ForcedScenario {
     }
 
     private long returnAndCountConflicts(PayoutRequest request) {
-        bank.returnPayout(request.getIdempotencyKey(), "R02");
+        bank.returnPayout(request.getIdempotencyKey(), "R06");
         awaitState(request.getIdempotencyKey(), PayoutState.DECLINED);
         return cluster.getPrimary(0).getNode().getState().getHeader().getConflictCount();
     }

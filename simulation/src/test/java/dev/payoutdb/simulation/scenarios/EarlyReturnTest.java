@@ -112,7 +112,7 @@ class EarlyReturnTest extends ForcedScenario {
         PayoutRequest foreign = createRequest();
         bank.addForeignReceipt(foreign);
         bank.hideReceiptsExceptReturns(foreign.getIdempotencyKey(), LAG_MS);
-        bank.returnPayout(foreign.getIdempotencyKey(), "R02");
+        bank.returnPayout(foreign.getIdempotencyKey(), "R06");
         cluster.runFor(4 * LAG_MS);
 
         beginLostHistory(Recovery.FORCED_FAILOVER).run();
@@ -170,7 +170,7 @@ class EarlyReturnTest extends ForcedScenario {
         bank.hideReceiptsExceptReturns(key, LAG_MS);
         bank.returnPayout(
                 key,
-                "R02",
+                "R06",
                 echo -> isWholeReturn
                         ? echo
                         : echo.toBuilder().setAmountMinor(1).build());

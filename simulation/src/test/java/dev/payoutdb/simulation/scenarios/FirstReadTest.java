@@ -261,7 +261,7 @@ class FirstReadTest extends ForcedScenario {
         String key = write(createSession(), request);
         assertThat(cancelAsActor(key, "first")).isEqualTo(Code.OUTCOME_UNKNOWN);
         cluster.runFor(2 * LAG_MS);
-        bank.returnPayout(key, "R02");
+        bank.returnPayout(key, "R06");
         PayoutRequest reissue = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
 
         assertError(tryWriteOnce(createSession(), reissue), ErrorCode.INVALID_REQUEST);

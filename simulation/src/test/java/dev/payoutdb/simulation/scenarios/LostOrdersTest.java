@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -234,7 +233,7 @@ class LostOrdersTest extends ForcedScenario {
         writeInPayRun(replacement, payRunId);
         setBankConnected(true);
         awaitReceipts(List.of(key));
-        bank.returnPayout(key, "R02");
+        bank.returnPayout(key, "R06");
         ShardBackup.restoreCluster(cluster, List.of(backup));
         awaitPromotionAfter(cluster::healAll);
         signOffWithoutResume(0);
@@ -325,7 +324,7 @@ class LostOrdersTest extends ForcedScenario {
                 .isEqualTo("other");
     }
 
-    /** The lost cancellation of the run "other" had stopped a reissue, and a corrected file paid the wage. */
+    /** The lost cancellation of the run "other" had stopped a reissue. */
     private PayoutRequest repeatCancellationOfReissue(boolean isReissueRepeatedFirst) {
         PayoutRequest replacement = rebuildReplacement(false, "other");
         PayoutRequest reissue = Reissues.createRequest(readPayout(replacement.getIdempotencyKey()));
@@ -362,14 +361,71 @@ class LostOrdersTest extends ForcedScenario {
                 .noneMatch(PayoutOutcomes::isOwed);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A lost reissue cannot be told from a first one, whose wage the corrected file has left out",
-            withExceptions = AssertionError.class)
-    void owesNoWageWhoseReissueIsRepeatedAfterItsPayRunsCancellation() {
-        runSetUp(() -> repeatCancellationOfReissue(false));
+    /** The corrected file's row names the stopped reissue in {@code replaces}, and the bank's echo of that survives the restore. */
+    @SeededTest
+    void owesNoWageWhoseReissueIsRepeatedAfterItsPayRunsCancellation(long seed) {
+        start(seed);
+        cancellations = new Cancellations(cluster, operator);
+        PayoutRequest original = createRequest();
+        String key = original.getIdempotencyKey();
+        writeInPayRun(original, "run");
+        awaitState(key, PayoutState.PAID);
+        bank.returnPayout(key, "R06");
+        PayoutRequest reissue = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
+        setBankConnected(false);
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        String reissueKey = write(createSession(), reissue);
+        cancelPayRun();
+        setBankConnected(true);
+        writeInPayRun(
+                reissue.toBuilder()
+                        .setIdempotencyKey("correction")
+                        .setReplaces(reissueKey)
+                        .build(),
+                "other");
+        awaitReceipts(List.of("correction"));
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+        operator.confirmFence(0, getNewestLedger().getEpoch());
+        runUntil(
+                "the contradiction is recorded",
+                () -> !getNewestLedger().getContradictions().isEmpty());
+        operator.settleContradictions(0, getNewestLedger().getEpoch(), List.of(), List.of(original.getAccountId()));
+        signOffWithoutResume(0);
 
-        assertThat(PayoutOutcomes.isOwed(readPayout("replacement"))).isFalse();
+        cancelPayRun();
+        write(createSession(), reissue);
+        operator.resolve(awaitState(reissueKey, PayoutState.UNCERTAIN), PayoutState.CANCELLED);
+        awaitState(reissueKey, PayoutState.CANCELLED);
+        resumeOutbox(0);
+
+        assertThat(List.of(key, reissueKey, "correction")).map(this::readPayout).noneMatch(PayoutOutcomes::isOwed);
+        assertThat(bank.findReceipt(reissueKey)).isNull();
+    }
+
+    @SeededTest
+    void recordsALostCancellationOfAnUncertainPayout(long seed) {
+        start(seed);
+        PayoutRequest request = writeUnsentPayout();
+        String key = request.getIdempotencyKey();
+        bank.setFaults(BankFaults.createLostRequests());
+        setBankConnected(true);
+        awaitState(key, PayoutState.UNCERTAIN);
+        assertThat(this.<Code>awaitResult(onResult -> cancellations.cancelPayout(request, onResult)))
+                .isEqualTo(Code.PRECONDITION_FAILED);
+        cluster.runFor(3_000);
+        ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));
+        awaitPromotionAfter(cluster::healAll);
+        signOffWithoutResume(0);
+
+        assertThat(this.<Code>awaitResult(onResult -> cancellations.cancelPayout(request, onResult)))
+                .isEqualTo(Code.OUTCOME_UNKNOWN);
+        resumeOutbox(0);
+        operator.resolve(readPayout(key), PayoutState.CANCELLED);
+
+        assertThat(CancellationGroup.classify(awaitState(key, PayoutState.CANCELLED)))
+                .isEqualTo(CancellationGroup.CANCELLED_EARLIER);
     }
 
     @Test
@@ -433,7 +489,7 @@ class LostOrdersTest extends ForcedScenario {
 
     private String returnAndReissue(String key) {
         awaitState(key, PayoutState.PAID);
-        bank.returnPayout(key, "R02");
+        bank.returnPayout(key, "R06");
         String reissueKey = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.DECLINED)));
         awaitState(reissueKey, PayoutState.PAID);
         return reissueKey;
@@ -519,7 +575,7 @@ class LostOrdersTest extends ForcedScenario {
         awaitState(key, PayoutState.CANCELLED);
         bank.addForeignReceipt(original);
         awaitState(key, PayoutState.PAID);
-        bank.returnPayout(key, "R02");
+        bank.returnPayout(key, "R06");
         PayoutRequest reissue = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
         cluster.runFor(3_000);
         ShardBackup.restoreCluster(cluster, List.of(ShardBackup.create(westReplica)));

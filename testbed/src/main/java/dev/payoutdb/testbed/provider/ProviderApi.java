@@ -203,7 +203,7 @@ final class ProviderApi {
     }
 
     private Future<byte[]> handleReturns(HttpServerRequest request) {
-        String code = request.getParam("code", "R02");
+        String code = request.getParam("code", "R06");
         checkArgument(code.matches("R[0-9]{2}"), "code must be R and two digits, was %s", code);
         return readBody(request)
                 .compose(body -> runBlocking(() -> LoggedReceipt.encodeReceipts(

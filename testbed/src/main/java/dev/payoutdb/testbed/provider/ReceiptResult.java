@@ -39,7 +39,7 @@ sealed interface ReceiptResult {
             case Paid _ -> generator.writeStringField("result", "paid");
             case Declined _ -> {
                 generator.writeStringField("result", "declined");
-                generator.writeStringField("code", "R03");
+                generator.writeStringField("code", "R17");
             }
             case Returned(int returnedIndex, int codeNumber) -> {
                 generator.writeStringField("result", "returned");

@@ -132,6 +132,9 @@ public final class AdminListings {
             reply.setResult(refusal.get());
             return;
         }
+        StoredPayRun run =
+                listing.getPayRunId().isEmpty() ? null : state.getPayRuns().findPayRun(listing.getPayRunId());
+        boolean isCancelledRun = run != null && run.hasCancelledBy();
         long position = listing.getAfterPosition();
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS);
         long byteCount = 0;
@@ -146,7 +149,13 @@ public final class AdminListings {
                     countPayRun(listing, payout, reply);
                     continue;
                 }
-                reply.addPayouts(payout).addPayoutPositions(position);
+                reply.addPayouts(
+                                isCancelledRun
+                                        ? payout.toBuilder()
+                                                .setPayRunCancelled(true)
+                                                .build()
+                                        : payout)
+                        .addPayoutPositions(position);
                 byteCount += payout.getSerializedSize();
                 if (reply.getPayoutsCount() == limit || byteCount >= MAX_PAGE_BYTES) {
                     break;

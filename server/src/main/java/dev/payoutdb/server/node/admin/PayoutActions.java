@@ -69,9 +69,8 @@ final class PayoutActions {
 
     Supplier<AdminResult.Builder> beginSettlement(OperatorAction action) {
         ConflictSettlement settlement = action.getSettleConflict();
-        Predicate<StoredPayout> hasEffect = payout -> payout.getConflictOpen()
-                || (settlement.getReceiptsReversed()
-                        && PayoutLifecycle.from(payout).conflicts().findPaying().isPresent());
+        Predicate<StoredPayout> hasEffect =
+                payout -> PayoutLifecycle.from(payout).permitsSettlement(settlement.getReceiptsReversed());
         return beginAction(
                 action,
                 settlement.getIdempotencyKey(),

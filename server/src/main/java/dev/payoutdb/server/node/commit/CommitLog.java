@@ -43,6 +43,7 @@ public final class CommitLog implements StateListener {
             Comparator.comparingLong(Waiter::threshold).thenComparingLong(Waiter::order);
 
     private final ShardContext context;
+    private final UnappliedOrders unappliedOrders;
     private final Scope scope;
     private final WitnessQuorum quorum;
     private final Epoch epoch;
@@ -74,6 +75,7 @@ public final class CommitLog implements StateListener {
 
     public CommitLog(ShardContext context, Scope scope, WitnessQuorum quorum, Epoch epoch) {
         this.context = context;
+        unappliedOrders = new UnappliedOrders(context.getState());
         this.scope = scope;
         confirmationTimer = new CoalescingTimer(scope::schedule);
         recordFlushTimer = new CoalescingTimer(scope::schedule);
@@ -148,6 +150,9 @@ public final class CommitLog implements StateListener {
         openBytes += built.getSerializedSize();
         openChangedPayoutCount += countChangedPayouts(built);
         endPosition++;
+        if (built.hasOperatorAction()) {
+            unappliedOrders.addAction(built.getOperatorAction(), endPosition);
+        }
         if (openRecords.getRecordsCount() >= MAX_CHUNK_RECORDS
                 || openBytes >= MAX_CHUNK_BYTES
                 || openChangedPayoutCount >= MAX_CHUNK_CHANGED_PAYOUTS) {
@@ -157,6 +162,10 @@ public final class CommitLog implements StateListener {
         }
         scheduleRecordFlush();
         return endPosition;
+    }
+
+    public UnappliedOrders getUnappliedOrders() {
+        return unappliedOrders;
     }
 
     private int countChangedPayouts(LogRecord record) {

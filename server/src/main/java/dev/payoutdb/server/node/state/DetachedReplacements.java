@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredAccount;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.util.ArrayList;
@@ -24,14 +23,15 @@ public final class DetachedReplacements {
     /** Returns the key of the rebuilt replacement of {@code payout}, which is about to be inserted. */
     public static Optional<String> findReplacementKey(ShardState state, PayoutEvidence payout) {
         return listForAccount(state, payout.getAccountId()).stream()
-                .map(StoredPayout::getEvidence)
+                .map(StoredPayoutOrBuilder::getEvidence)
                 .filter(replacement -> replacement.getReplaces().equals(payout.getIdempotencyKey()))
                 .map(PayoutEvidence::getIdempotencyKey)
                 .findFirst();
     }
 
     /** Returns why the new payout {@code replacementKey} may not replace {@code original}, although that row permits it. */
-    public static Optional<String> findRefusal(ShardState state, StoredPayout original, String replacementKey) {
+    public static Optional<String> findRefusal(
+            ShardState state, StoredPayoutOrBuilder original, String replacementKey) {
         Set<String> chainKeys = new HashSet<>(Set.of(original.getEvidence().getIdempotencyKey()));
         for (StoredPayoutOrBuilder member = original;
                 member != null;
@@ -54,7 +54,7 @@ public final class DetachedReplacements {
     }
 
     /** A payout that was created and batched after the loss is in no lost chain. */
-    private static boolean mayPrecede(ShardState state, StoredPayout payout, StoredPayout detached) {
+    private static boolean mayPrecede(ShardState state, StoredPayoutOrBuilder payout, StoredPayoutOrBuilder detached) {
         Ledger forced =
                 requireNonNull(state.getLedgers().find(detached.getEvidence().getForcedLedgerEpoch()));
         return payout.getCommitPosition() <= forced.getEndPosition()
@@ -62,16 +62,16 @@ public final class DetachedReplacements {
                 || (payout.hasResolvedBy() && payout.getBatchPosition() == 0);
     }
 
-    private static List<StoredPayout> listForAccount(ShardState state, String accountId) {
+    private static List<StoredPayoutOrBuilder> listForAccount(ShardState state, String accountId) {
         OptionalLong firstLossPosition = state.getLedgers().getAll().stream()
                 .filter(Ledger::isForced)
                 .mapToLong(Ledger::getEndPosition)
                 .min();
         StoredAccount account = firstLossPosition.isEmpty() ? null : state.findAccount(accountId);
-        List<StoredPayout> detached = new ArrayList<>();
+        List<StoredPayoutOrBuilder> detached = new ArrayList<>();
         String key = account == null ? "" : account.getNewestKey();
         while (!key.isEmpty()) {
-            StoredPayout payout = state.getPayout(key);
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
             if (payout.getEvidence().getForcedLedgerEpoch() != 0 && hasMissingLink(state, payout.getEvidence())) {
                 detached.add(payout);
             }

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageRefusals;
+import dev.payoutdb.core.payout.FailureCodes;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
@@ -23,20 +23,31 @@ public final class ReplacementRules {
     private ReplacementRules() {}
 
     /** Returns why the new payout {@code replacementKey} may not replace {@code original}. */
-    public static Optional<String> findRefusal(ShardState state, StoredPayout original, String replacementKey) {
+    public static Optional<String> findRefusal(
+            ShardState state, StoredPayoutOrBuilder original, String replacementKey) {
+        return findChainRefusal(state, original, replacementKey)
+                .or(() -> state.getLedgers().isWithheld(replacementKey)
+                        ? Optional.empty()
+                        : findUnlinkedRepayment(
+                                state, replacementKey, original.getEvidence().getIdempotencyKey()))
+                .or(() -> DetachedReplacements.findRefusal(state, original, replacementKey));
+    }
+
+    /** The part of {@link #findRefusal} that reads only the chain of {@code original}, and not the history of its account. */
+    static Optional<String> findChainRefusal(ShardState state, StoredPayoutOrBuilder original, String replacementKey) {
+        String key = original.getEvidence().getIdempotencyKey();
         if (PayoutRules.isProvenUnsent(original) && state.ledgers.awaitsLostOrders()) {
             return Optional.of(
                     "The payout %s has state=pending. If its cancellation was lost, cancel it again and then repeat this request. Without the repetition, the worker gets neither payout."
-                            .formatted(original.getEvidence().getIdempotencyKey()));
+                            .formatted(key));
         }
         Optional<String> refusal = state.ledgers.isWithheld(replacementKey)
                 ? WageRefusals.findRefusalForWithheldKey(original)
                 : WageRefusals.findRefusal(original)
-                        .or(() -> findCountermand(
-                                state, replacementKey, original.getEvidence().getIdempotencyKey()))
-                        .or(() -> findDeferredCancellationRefusal(original, replacementKey));
-        return refusal.or(() -> DetachedReplacements.findRefusal(state, original, replacementKey))
-                .or(() -> findUnknownSenderRefusal(state, original, replacementKey));
+                        .or(() -> findDecisionAgainst(state, replacementKey, key))
+                        .or(() -> findDeferredCancellationRefusal(original, replacementKey))
+                        .or(() -> findDestinationRefusal(state, replacementKey, key));
+        return refusal.or(() -> findUnknownSenderRefusal(state, original, replacementKey));
     }
 
     /**
@@ -44,9 +55,7 @@ public final class ReplacementRules {
      * end its original's debt. That is right only for the repetition of a lost replacement.
      */
     public static Optional<String> findPayRunRefusal(ShardState state, String replacementKey, String payRunId) {
-        StoredPayRun run = payRunId.isEmpty() ? null : state.getPayRuns().findPayRun(payRunId);
-        if (run == null
-                || !run.hasCancelledBy()
+        if (!isCancelled(state, payRunId)
                 || state.ledgers.mayRepeatLostOrders()
                 || state.ledgers.isWithheld(replacementKey)) {
             return Optional.empty();
@@ -56,8 +65,9 @@ public final class ReplacementRules {
                         .formatted(payRunId));
     }
 
-    /** An earlier system's receipt can overtake a deferred cancellation. A reissue would then send the cancelled request. */
-    private static Optional<String> findDeferredCancellationRefusal(StoredPayout original, String replacementKey) {
+    /** A receipt can overtake a deferred cancellation. A reissue would then send the cancelled request. */
+    private static Optional<String> findDeferredCancellationRefusal(
+            StoredPayoutOrBuilder original, String replacementKey) {
         String key = original.getEvidence().getIdempotencyKey();
         if (!original.hasDeferredCancellation()
                 || !PayoutOutcomes.needsReplacement(original)
@@ -65,7 +75,7 @@ public final class ReplacementRules {
             return Optional.empty();
         }
         return Optional.of(
-                "The payout %s is not reissued, because %s cancelled it during the first read of the bank's log: %s. If the wage is not owed, write the payout off. Otherwise pay it under a new key, with this key in replaces."
+                "The payout %s is not reissued, because %s has cancelled it: %s. If the wage is not owed, write the payout off. Otherwise pay it under a new key, with this key in replaces."
                         .formatted(
                                 key,
                                 original.getDeferredCancellation().getActor(),
@@ -74,7 +84,7 @@ public final class ReplacementRules {
 
     /** A receipt does not name its sender, and another system repays its failed payments without a link. */
     private static Optional<String> findUnknownSenderRefusal(
-            ShardState state, StoredPayout original, String replacementKey) {
+            ShardState state, StoredPayoutOrBuilder original, String replacementKey) {
         String key = original.getEvidence().getIdempotencyKey();
         if (!PayoutRules.isKnownOnlyFromReceipt(original)
                 || !replacementKey.equals(Reissues.deriveKey(key))
@@ -152,35 +162,74 @@ public final class ReplacementRules {
     }
 
     /**
-     * Returns why the payout {@code replacementKey} must not pay for {@code originalKey}: a payout of the chain is written
-     * off, or it repeats a request of a cancelled pay run, or one that release 0.3.0 may have repaid. In each case the worker may have been paid in another way.
+     * Returns why the payout {@code replacementKey} must not pay for {@code originalKey}, although that has failed. In each case the
+     * worker may have been paid in another way.
      */
     public static Optional<String> findCountermand(ShardState state, String replacementKey, String originalKey) {
-        boolean repeatsRequest = true;
-        String successorKey = replacementKey;
-        StoredPayoutOrBuilder member = originalKey.isEmpty() ? null : state.findPayoutView(originalKey);
-        while (member != null) {
-            PayoutEvidence evidence = member.getEvidence();
+        return originalKey.isEmpty()
+                ? Optional.empty()
+                : findDecisionAgainst(state, replacementKey, originalKey)
+                        .or(() -> findUnlinkedRepayment(state, replacementKey, originalKey));
+    }
+
+    private static Optional<String> findDecisionAgainst(ShardState state, String replacementKey, String originalKey) {
+        for (StoredPayoutOrBuilder member = state.findPayoutView(originalKey);
+                member != null;
+                member = state.findReplacedPayout(member.getEvidence())) {
             if (PayoutOutcomes.isWrittenOffByOperator(member)) {
                 return Optional.of(WageRefusals.describeWriteOff(member));
             }
-            repeatsRequest &= successorKey.equals(Reissues.deriveKey(evidence.getIdempotencyKey()));
-            String payRunId = getPossiblePayRunId(state, member);
-            StoredPayRun run = repeatsRequest ? state.getPayRuns().findPayRun(payRunId) : null;
-            if (run != null && run.hasCancelledBy()) {
-                return Optional.of(
+        }
+        return listRepeatedPayouts(state, replacementKey, originalKey).stream()
+                .map(member -> getPossiblePayRunId(state, member))
+                .filter(payRunId -> isCancelled(state, payRunId))
+                .findFirst()
+                .map(
                         "The pay run %s is cancelled, so its requests are not reissued. If another run has paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
-                                .formatted(payRunId));
-            }
-            if (repeatsRequest && mayBeRepaidWithoutLink(state, member)) {
-                return Optional.of(
+                                ::formatted);
+    }
+
+    private static boolean isCancelled(ShardState state, String payRunId) {
+        StoredPayRun run = payRunId.isEmpty() ? null : state.getPayRuns().findPayRun(payRunId);
+        return run != null && run.hasCancelledBy();
+    }
+
+    private static Optional<String> findUnlinkedRepayment(ShardState state, String replacementKey, String originalKey) {
+        return listRepeatedPayouts(state, replacementKey, originalKey).stream()
+                .filter(member -> mayBeRepaidWithoutLink(state, member))
+                .findFirst()
+                .map(member ->
                         "The payout %s is from release 0.3.0 or 0.4.0, which may have repaid it without a link, and its account had a later payout. If that paid this wage, write the payout off. Otherwise pay it under a new key, with this key in replaces."
-                                .formatted(evidence.getIdempotencyKey()));
+                                .formatted(member.getEvidence().getIdempotencyKey()));
+    }
+
+    private static Optional<String> findDestinationRefusal(
+            ShardState state, String replacementKey, String originalKey) {
+        for (StoredPayoutOrBuilder member : listRepeatedPayouts(state, replacementKey, originalKey)) {
+            String code = PayoutLifecycle.from(member).bank().getFailureCode();
+            Optional<String> fault = FailureCodes.findDestinationFault(code);
+            if (fault.isPresent()) {
+                return Optional.of(
+                        "The bank answered the payout %s with code %s: %s. A reissue would go to the same destination. Get the worker's bank numbers, and pay them under a new key, with this key in replaces."
+                                .formatted(member.getEvidence().getIdempotencyKey(), code, fault.get()));
             }
-            successorKey = evidence.getIdempotencyKey();
-            member = state.findReplacedPayout(evidence);
         }
         return Optional.empty();
+    }
+
+    /** Returns the payouts whose request {@code replacementKey} repeats through consecutive reissues, newest first. */
+    private static List<StoredPayoutOrBuilder> listRepeatedPayouts(
+            ShardState state, String replacementKey, String originalKey) {
+        List<StoredPayoutOrBuilder> repeated = new ArrayList<>();
+        String successorKey = replacementKey;
+        StoredPayoutOrBuilder member = state.findPayoutView(originalKey);
+        while (member != null
+                && Reissues.isReissue(successorKey, member.getEvidence().getIdempotencyKey())) {
+            repeated.add(member);
+            successorKey = member.getEvidence().getIdempotencyKey();
+            member = state.findReplacedPayout(member.getEvidence());
+        }
+        return repeated;
     }
 
     /** Release 0.3.0 refused {@code replaces} for a declined payout, and advised a new key for a cancelled one too. Release 0.4.0 left some returned payouts paid, with a conflicting receipt or without a trace. */

@@ -44,7 +44,11 @@ public final class RequestRules {
         return (state.getVersion(payout) == expectedVersion
                         || (mayLackResolution(state, payout)
                                 && state.getLedgers().mayBeLostVersion(expectedVersion)))
-                && findResolutionRefusal(state, payout, resolution.getState()).isEmpty();
+                && permitsResult(state, payout, resolution.getState());
+    }
+
+    static boolean permitsResult(ShardState state, StoredPayoutOrBuilder payout, PayoutState result) {
+        return PayoutLifecycle.from(payout).permitsResolution(result, mayCloseUnsent(state, payout));
     }
 
     /** Returns why an operator may not record {@code result} for {@code payout}. */

@@ -214,17 +214,22 @@ public final class ShardState implements StateView {
         if (row == null) {
             return null;
         }
+        return ShardActions.addActions(this, applyLedgers(row));
+    }
+
+    private StoredPayout applyLedgers(StoredPayout row) {
         return ledgers.raiseSupersededVersion(ledgers.ranges.addMemberships(row));
     }
 
     /** Returns the version that clients see of the payout of {@code row}. */
     public long getVersion(StoredPayoutOrBuilder row) {
-        return getPayout(row.getEvidence().getIdempotencyKey()).getVersion();
+        return applyLedgers(requireNonNull(tables.payouts.find(row.getEvidence().getIdempotencyKey()), MISSING_PAYOUT))
+                .getVersion();
     }
 
     /**
      * Returns the stored row, without a copy. The next applied record may change it. It must not be shown, because it lacks the
-     * memberships and the version that {@link #findPayout} computes from the ledgers' ranges.
+     * memberships, the version and the actions that {@link #findPayout} computes.
      */
     public @Nullable StoredPayoutOrBuilder findPayoutView(String idempotencyKey) {
         StoredPayout.Builder dirty = tables.payouts.findDirty(idempotencyKey);

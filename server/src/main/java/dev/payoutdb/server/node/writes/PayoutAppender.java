@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.commit.UnappliedOrders;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
@@ -78,7 +79,7 @@ public final class PayoutAppender implements StateListener {
     }
 
     /** Returns why {@code submission} may not replace the payout that it names. */
-    Optional<String> findReplacementRefusal(PayoutSubmission submission) {
+    public Optional<String> findReplacementRefusal(PayoutSubmission submission) {
         PayoutRequest request = submission.request();
         if (request.getReplaces().isEmpty()) {
             return Optional.empty();
@@ -93,6 +94,22 @@ public final class PayoutAppender implements StateListener {
                         .or(() -> ReplacementRules.findPayRunRefusal(
                                 state, request.getIdempotencyKey(), submission.payRunId()))
                         .or(() -> findAmbiguousPayRun(submission, original));
+    }
+
+    /** Returns whether an order that precedes {@code submission} in the log may forbid it as a replacement, once that is applied. */
+    boolean awaitsOrder(PayoutSubmission submission) {
+        String originalKey = submission.request().getReplaces();
+        UnappliedOrders orders = commitLog.getUnappliedOrders();
+        for (StoredPayoutOrBuilder member = originalKey.isEmpty() ? null : state.findPayoutView(originalKey);
+                member != null;
+                member = state.findReplacedPayout(member.getEvidence())) {
+            if (orders.hasWriteOff(member.getEvidence().getIdempotencyKey())
+                    || orders.hasCancellation(member.getEvidence().getPayRunId())
+                    || orders.hasCancellation(submission.payRunId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the payout that {@code replacement} names, if it is of the same account. */

@@ -225,7 +225,8 @@ public final class WriteHandler {
                             .setMessage(replacementRefusal.get())
                             .build());
         }
-        if (claimEpoch == 0) {
+        // The reply follows the order's application, so the router's repetition is checked against it.
+        if (claimEpoch == 0 || appender.awaitsOrder(submission)) {
             staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }

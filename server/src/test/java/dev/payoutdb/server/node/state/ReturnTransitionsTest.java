@@ -325,7 +325,7 @@ class ReturnTransitionsTest {
     }
 
     private static Receipt createReturn(String key, long amountMinor) {
-        return BankProvider.createReturn(createRequest(key, amountMinor), "return", "receipt", "R02");
+        return BankProvider.createReturn(createRequest(key, amountMinor), "return", "receipt", "R06");
     }
 
     private void applyPayout(String key) {

@@ -260,7 +260,7 @@ class WagePropertyTest {
 
         private Receipt createReturn(String key) {
             return random.nextBoolean()
-                    ? BankProvider.createReturnWithoutEcho(key, "return", "receipt", "R02", true)
+                    ? BankProvider.createReturnWithoutEcho(key, "return", "receipt", "R06", true)
                     : createReceipt(key, "return", true).toBuilder()
                             .setReturnedReceiptId("receipt")
                             .build();

@@ -172,7 +172,7 @@ final class ShardRules {
                 Severity.INFO,
                 ShardRules::isClosed,
                 "Declined, returned or cancelled, and not replaced: ",
-                "Pay them again with payoutdb reissue, or close them with payoutdb write-off.");
+                "payoutdb reissue --all --include-declined --dry-run shows which can be reissued. Pay the others with new bank numbers and replaces, or close them with payoutdb write-off.");
     }
 
     private static boolean isClosed(Total total) {

@@ -15,6 +15,7 @@ import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
@@ -52,6 +53,10 @@ public final class AdminClient {
 
     Topology getTopology() {
         return environment.getTopology();
+    }
+
+    long getSetting(Setting setting) {
+        return environment.getSetting(setting);
     }
 
     long getMonotonicMillis() {

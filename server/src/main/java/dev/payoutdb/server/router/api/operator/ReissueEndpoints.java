@@ -1,11 +1,17 @@
 package dev.payoutdb.server.router.api.operator;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.ReissueCheck;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Result;
@@ -17,18 +23,26 @@ import dev.payoutdb.server.router.api.http.Item;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Pays failed payouts again from their stored requests. The primary checks each replacement again when it is written. */
 public final class ReissueEndpoints {
+    private static final int MAX_KEYS_PER_CHECK = 1_000;
+
+    private final AdminClient client;
     private final Router router;
     private final PayoutWriter payoutWriter;
 
     public ReissueEndpoints(AdminClient client, Router router) {
+        this.client = client;
         this.router = router;
         payoutWriter = new PayoutWriter(client.getTopology().getShardMap());
     }
@@ -48,32 +62,107 @@ public final class ReissueEndpoints {
 
     public void reissuePayouts(Exchange exchange) {
         OperatorRequest.read(
-                exchange,
-                ApiLimits.MAX_BATCH_BODY_BYTES,
-                List.of("idempotency_keys"),
-                request -> reissueKeys(
-                        exchange,
-                        request.getIdempotencyKeys(),
-                        results -> Item.replyResults(exchange, results, payoutWriter::writeWritten)));
+                exchange, ApiLimits.MAX_BATCH_BODY_BYTES, List.of("idempotency_keys", "dry_run"), request -> {
+                    List<String> keys = request.getIdempotencyKeys();
+                    if (request.getBoolean("dry_run")) {
+                        readOriginals(
+                                exchange,
+                                keys,
+                                originals -> exchange.continueAfter(
+                                        checkReissues(exchange, originals),
+                                        results -> Item.replyResults(exchange, results, payoutWriter::write)));
+                    } else {
+                        reissueKeys(
+                                exchange,
+                                keys,
+                                results -> Item.replyResults(exchange, results, payoutWriter::writeWritten));
+                    }
+                });
+    }
+
+    /** Returns each original whose reissue would be created, and otherwise the refusal. */
+    private Future<List<Item<StoredPayout>>> checkReissues(Exchange exchange, List<Item<StoredPayout>> originals) {
+        List<Item<StoredPayout>> results = new ArrayList<>(originals);
+        Map<Integer, List<Integer>> indexesByShard = new TreeMap<>();
+        for (int index = 0; index < originals.size(); index++) {
+            Problem problem = findCreationProblem(createSubmission(exchange, originals.get(index)));
+            if (problem != null) {
+                results.set(index, Item.fail(problem));
+            } else {
+                String accountId =
+                        originals.get(index).getOrThrow().getEvidence().getAccountId();
+                indexesByShard
+                        .computeIfAbsent(
+                                client.getTopology().getShardMap().getAccountShard(accountId), _ -> new ArrayList<>())
+                        .add(index);
+            }
+        }
+        List<Future<Void>> checks = new ArrayList<>();
+        indexesByShard.forEach((shard, indexes) -> Lists.partition(indexes, MAX_KEYS_PER_CHECK)
+                .forEach(partition -> checks.add(checkOnShard(exchange, shard, partition, results))));
+        return Future.all(checks).map(_ -> results);
+    }
+
+    private @Nullable Problem findCreationProblem(Item<PayoutSubmission> reissue) {
+        try {
+            if (reissue.problem() == null) {
+                NewPayoutRules.validate(reissue.getOrThrow().request(), client.getSetting(Setting.MAX_AMOUNT_USD));
+            }
+            return reissue.problem();
+        } catch (InvalidPayoutException e) {
+            return Problem.from(e);
+        }
+    }
+
+    /** Replaces those elements of {@code results} at {@code indexes} whose reissue the primary would refuse. */
+    private Future<Void> checkOnShard(
+            Exchange exchange, int shard, List<Integer> indexes, List<Item<StoredPayout>> results) {
+        ReissueCheck.Builder check = ReissueCheck.newBuilder();
+        indexes.forEach(index -> check.addIdempotencyKeys(
+                results.get(index).getOrThrow().getEvidence().getIdempotencyKey()));
+        AdminRequest request = AdminRequest.newBuilder().setCheckReissues(check).build();
+        return client.sendInSession(exchange, shard, request, AdminClient.TIMEOUT_MS)
+                .transform(reply -> {
+                    if (reply.failed() && !(reply.cause() instanceof Problem)) {
+                        return Future.failedFuture(reply.cause());
+                    }
+                    for (int offset = 0; offset < indexes.size(); offset++) {
+                        if (reply.failed()) {
+                            results.set(indexes.get(offset), Item.fail((Problem) reply.cause()));
+                        } else if (reply.result().getActionResults(offset).getCode() != AdminResult.Code.OK) {
+                            String refusal =
+                                    reply.result().getActionResults(offset).getMessage();
+                            results.set(
+                                    indexes.get(offset),
+                                    Item.fail(new Problem(ProblemCode.PRECONDITION_FAILED, refusal)));
+                        }
+                    }
+                    return Future.succeededFuture();
+                });
     }
 
     private void reissueKeys(
             Exchange exchange, List<String> keys, Exchange.Continuation<List<Item<WrittenPayout>>> continuation) {
+        readOriginals(
+                exchange,
+                keys,
+                originals -> submitReissues(
+                        exchange,
+                        originals.stream()
+                                .map(original -> createSubmission(exchange, original))
+                                .toList(),
+                        continuation));
+    }
+
+    private void readOriginals(
+            Exchange exchange, List<String> keys, Exchange.Continuation<List<Item<StoredPayout>>> continuation) {
         exchange.reserveItems(keys.size());
         router.readPayouts(keys, ReadOptions.createForAction(exchange.getToken()), exchange.createCallback(response -> {
             exchange.setToken(response.token());
             List<Item<StoredPayout>> originals =
                     response.results().stream().map(Item::from).toList();
             exchange.reserveLargePayouts(Item.getValues(originals).stream());
-            borrowBodies(
-                    exchange,
-                    originals,
-                    completed -> submitReissues(
-                            exchange,
-                            completed.stream()
-                                    .map(original -> createSubmission(exchange, original))
-                                    .toList(),
-                            continuation));
+            borrowBodies(exchange, originals, continuation);
         }));
     }
 

@@ -5,12 +5,14 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.common.base.Strings;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
-import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -21,6 +23,7 @@ import dev.payoutdb.server.router.api.http.JsonValues;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes payouts as JSON, with the account number masked. */
@@ -49,6 +52,12 @@ public final class PayoutWriter {
     private static final SerializedString CREATED_AT = new SerializedString("created_at");
     private static final SerializedString UPDATED_AT = new SerializedString("updated_at");
     private static final SerializedString RECEIPT_ID = new SerializedString("receipt_id");
+    private static final SerializedString WAGE_STATUS = new SerializedString("wage_status");
+    private static final SerializedString ALLOWED_ACTIONS = new SerializedString("allowed_actions");
+
+    // By ordinal.
+    private static final List<SerializedString> WAGE_LABELS = encodeLabels(WageStatus.values());
+    private static final List<SerializedString> ACTION_LABELS = encodeLabels(PayoutAction.values());
 
     private final ShardMap shardMap;
 
@@ -91,8 +100,13 @@ public final class PayoutWriter {
         writeNumber(json, EPOCH, payout.getCommitEpoch());
         writeNumber(json, POSITION, payout.getCommitPosition());
         json.writeEndObject();
+        PayoutLifecycle lifecycle = PayoutLifecycle.from(payout);
+        WageStatus wage = lifecycle.getWageStatus();
         json.writeFieldName(OWED);
-        json.writeBoolean(PayoutOutcomes.isOwed(payout));
+        json.writeBoolean(wage.isOwed());
+        json.writeFieldName(WAGE_STATUS);
+        json.writeString(WAGE_LABELS.get(wage.ordinal()));
+        writeAllowedActions(json, payout, lifecycle);
         writeStringIfPresent(json, "pay_run_id", evidence.getPayRunId());
         writeStringIfPresent(json, "submitted_by", evidence.getSubmittedBy());
         writeLocation(json, payout, shard);
@@ -100,12 +114,40 @@ public final class PayoutWriter {
         writeBankResult(json, payout);
         writeAttributionIfPresent(json, "cancellation", payout.getCancelledBy());
         writeAttributionIfPresent(json, "write_off", payout.getWrittenOffBy());
-        if (payout.getState() == PayoutState.CANCELLED) {
+        if (payout.getState() == PayoutState.CANCELLED || payout.getPayRunCancelled()) {
             json.writeStringField(
                     "cancellation_group",
-                    CancellationGroup.classify(payout).name().toLowerCase(Locale.ROOT));
+                    CancellationGroup.classify(lifecycle).name().toLowerCase(Locale.ROOT));
         }
         writeAttributionIfPresent(json, "conflict_settlement", payout.getConflictSettledBy());
+    }
+
+    private static List<SerializedString> encodeLabels(Enum<?>[] values) {
+        return Stream.of(values)
+                .map(value -> new SerializedString(value.name().toLowerCase(Locale.ROOT)))
+                .toList();
+    }
+
+    /** A pending payout may already be in a batch, which changes no version. Its cancellation is then refused. */
+    private static void writeAllowedActions(JsonGenerator json, StoredPayout payout, PayoutLifecycle lifecycle)
+            throws IOException {
+        json.writeFieldName(ALLOWED_ACTIONS);
+        json.writeStartArray();
+        if (lifecycle.getState() == PayoutState.PENDING) {
+            writeAction(json, PayoutAction.CANCEL);
+        }
+        if (lifecycle.permitsSettlement(true)) {
+            writeAction(json, PayoutAction.SETTLE_CONFLICT);
+        }
+        for (int index = 0; index < payout.getShardActionsCount(); index++) {
+            writeAction(json, payout.getShardActions(index));
+        }
+        json.writeEndArray();
+        writeStringIfPresent(json, "reissue_refusal", payout.getReissueRefusal());
+    }
+
+    private static void writeAction(JsonGenerator json, PayoutAction action) throws IOException {
+        json.writeString(ACTION_LABELS.get(action.ordinal()));
     }
 
     private static void writeBody(JsonGenerator json, StoredPayout payout) throws IOException {
