@@ -1024,6 +1024,120 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/gap-ledgers/{id}/waive-bank:
+    post:
+      operationId: waiveBank
+      tags: [ledgers]
+      summary: Go on without the receipt log of a closed bank
+      description: >-
+        Every pending or uncertain payout is withheld, and the ledger becomes incomplete. If the shard has lost a payout that
+        this bank paid, submitting it again pays it twice. The bank must no longer be the provider in force.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [provider, reason]
+              properties:
+                provider: {type: string, description: The bank as the condition `receipt_log_unread` names it.}
+                reason: {$ref: '#/components/schemas/ReasonText'}
+      responses:
+        '200':
+          description: The ledger.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/dismiss-salvage:
+    post:
+      operationId: dismissSalvage
+      tags: [ledgers]
+      summary: State that the missing salvaged payouts are not to be paid
+      description: >-
+        It ends their alarm and their export. It is refused if the ledger has salvaged more since the review.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [salvaged_count, reason]
+              properties:
+                salvaged_count: {$ref: '#/components/schemas/Count'}
+                reason: {$ref: '#/components/schemas/ReasonText'}
+      responses:
+        '200':
+          description: The ledger.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/GapLedger'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/salvaged-payouts:
+    get:
+      operationId: listSalvagedPayouts
+      tags: [ledgers]
+      summary: List the payouts that only a returned witness or node had
+      description: It is refused with a 503 while the shard reads such a process, and until it has read the bank's log.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, next_cursor]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/SalvagedPayout'}}
+                  next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/gap-ledgers/{id}/salvage-export:
+    get:
+      operationId: exportGapLedgerSalvage
+      tags: [ledgers]
+      summary: Export a ledger's payable salvaged payouts
+      description: >-
+        Each line is the original request with its `pay_run_id`. It has the whole account number, so the export needs the
+        `operator` role.
+      parameters:
+        - $ref: '#/components/parameters/LedgerId'
+        - {name: format, in: query, schema: {type: string, enum: [jsonl], default: jsonl}}
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200': {$ref: '#/components/responses/Export'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/incidents/{id}/salvage-export:
+    get:
+      operationId: exportIncidentSalvage
+      tags: [ledgers]
+      summary: Export the payable salvaged payouts of an incident's ledgers
+      description: >-
+        Each line is the original request with its `pay_run_id`. It has the whole account number, so the export needs the
+        `operator` role.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: incident-s7-e3}
+        - {name: format, in: query, schema: {type: string, enum: [jsonl], default: jsonl}}
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200': {$ref: '#/components/responses/Export'}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/sites:
     get:
       operationId: listSites
@@ -2130,12 +2244,33 @@ components:
         outbox_paused: {type: boolean}
         pause_version: {type: integer}
 
+    SalvagedPayout:
+      type: object
+      required: [idempotency_key, account_id, amount_minor, currency, holder_name, pay_run_id, replaces, created_at,
+                 source, status]
+      properties:
+        idempotency_key: {type: string}
+        account_id: {type: string}
+        amount_minor: {type: integer, format: int64}
+        currency: {type: string}
+        holder_name: {type: [string, 'null']}
+        pay_run_id: {type: [string, 'null']}
+        replaces: {type: [string, 'null']}
+        created_at: {type: string, format: date-time}
+        source: {type: string}
+        status:
+          description: >-
+            Only a `payable` one is exported. One that `needs_review` may be cancelled, replaced or paid, or its key has
+            another payment. The shard has a `stored` one now.
+          type: string
+          enum: [payable, needs_review, no_destination, stored, dismissed]
     GapLedger:
       type: object
       required: [id, incident_id, shard, old_epoch, new_epoch, old_primary, new_primary, cause, requested_by,
                  replay_position, end_position, complete, unknown_range, signed_off, signed_off_by, sign_off_blockers,
                  awaits_resume, promoted_at, reconciled_at, signed_off_at, timeline, counts, totals, signed_off_totals,
-                 contradictions, contradiction_count, settled_contradiction_count, comparison, sources, forced]
+                 contradictions, contradiction_count, settled_contradiction_count, comparison, sources, forced,
+                 salvage]
       properties:
         id: {type: string, examples: [s7-e3]}
         incident_id:
@@ -2243,6 +2378,15 @@ components:
                     enum: [silent, other_store, not_readmitted, damaged, last_write_discarded, records_not_copied,
                            site_declared_lost, bank_closed]
                   explanation: {type: string}
+        salvage:
+          description: The payouts that only a returned witness or node had.
+          type: object
+          required: [salvaged_count, missing_count, sources, dismissed_by]
+          properties:
+            salvaged_count: {$ref: '#/components/schemas/Count'}
+            missing_count: {type: integer, minimum: 0, description: Those that are neither submitted since nor dismissed.}
+            sources: {type: array, items: {type: string}, description: The processes that were read.}
+            dismissed_by: {$ref: '#/components/schemas/OptionalAttribution'}
         forced:
           description: The extra steps of a forced failover.
           type: [object, 'null']
@@ -2340,7 +2484,9 @@ components:
           type: string
           enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
                  settle_conflict, cancel, cancel_pay_run, write_off,
-                 confirm_configuration, accept_receipts, declare_other_systems, pin_primary, unpin_primary]
+                 confirm_configuration, accept_receipts, declare_other_systems, pin_primary, unpin_primary,
+                 dismiss_salvage, waive_bank]
+        provider: {type: string}
         key_prefixes: {type: array, items: {type: string}}
         field: {type: string}
         value: {type: string}

@@ -16,6 +16,7 @@ import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.client.model.Promotion;
 import dev.payoutdb.client.model.ReceiptStatus;
 import dev.payoutdb.client.model.Resolution;
+import dev.payoutdb.client.model.SalvagedPayout;
 import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.client.model.Site;
 import dev.payoutdb.client.model.TimeRange;
@@ -231,6 +232,44 @@ public final class OperatorClient {
     /** States that no gateway from before a forced failover can still pay. A false statement can cause a double payment. */
     public GapLedger confirmFence(String ledgerId, String reason) {
         return postAction(getLedgerPath(ledgerId) + "/confirm-fence", reason, GapLedger.class);
+    }
+
+    /**
+     * Lets a ledger do without the receipt log of a closed bank. Every payout that is pending or uncertain is withheld. A lost payout
+     * that this bank has paid is paid again if a client submits it.
+     */
+    public GapLedger waiveBank(String ledgerId, String provider, String reason) {
+        return postBody(
+                getLedgerPath(ledgerId) + "/waive-bank",
+                Map.of("provider", provider, "reason", reason),
+                GapLedger.class);
+    }
+
+    /** Lists the payouts that only a returned witness or node had, in the order found. */
+    public Listing<SalvagedPayout> listSalvagedPayouts(String ledgerId) {
+        return createListing(getLedgerPath(ledgerId) + "/salvaged-payouts", null, SalvagedPayout.class);
+    }
+
+    /** Selects a ledger's payable salvaged payouts, for a download as {@link Export.Format#JSONL}. Each line is the original request. */
+    public Export exportLedgerSalvage(String ledgerId) {
+        return createExport(getLedgerPath(ledgerId) + "/salvage-export", null, null);
+    }
+
+    /** As {@link #exportLedgerSalvage}, for all ledgers of an incident. */
+    public Export exportIncidentSalvage(String incidentId) {
+        return createExport("/v1/incidents/" + ApiRequest.encode(incidentId) + "/salvage-export", null, null);
+    }
+
+    /**
+     * States that the ledger's missing salvaged payouts are not to be paid, which ends their alarm and their export.
+     *
+     * @param salvagedCount the count of the ledger as it was reviewed
+     */
+    public GapLedger dismissSalvage(String ledgerId, long salvagedCount, String reason) {
+        return postBody(
+                getLedgerPath(ledgerId) + "/dismiss-salvage",
+                Map.of("salvaged_count", salvagedCount, "reason", reason),
+                GapLedger.class);
     }
 
     /** Closes uncertain or unresolved payouts, not atomically. Returns their results in order. */

@@ -318,7 +318,13 @@ public final class Simulation {
             invalidateRecentReceipts();
         }
         List<Machine> east = cluster.getMachines(Site.EAST);
-        boolean keepsDisks = random.nextBoolean();
+        // Each machine that keeps its disk returns later, as a waived witness or a forked node.
+        double diskSurvivalProbability = random.drawElement(List.of(0.0, 0.3, 1.0, 1.0));
+        // Lost payouts that the bank has are rebuilt from its receipts, and need no salvage.
+        PacketFilter pulls =
+                cluster.getNetwork().dropPackets(packet -> packet.envelope().hasPull());
+        cluster.runFor(random.nextBoolean() ? 0 : random.drawLogUniform(200, 2_000));
+        pulls.remove();
         // The forced failover retires the witnesses of east, so no primary will ever readmit them.
         faults.getBudget()
                 .recordLoss(east.stream()
@@ -328,7 +334,13 @@ public final class Simulation {
         faults.getBudget()
                 .recordLoss(cluster.findMachines(
                         machine -> machine.getSpec().witnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP)));
-        east.forEach(keepsDisks ? Machine::cutPower : Machine::destroy);
+        for (Machine machine : east) {
+            if (random.drawChance(diskSurvivalProbability)) {
+                machine.cutPower();
+            } else {
+                machine.destroy();
+            }
+        }
         stall.remove();
         cluster.runFor(random.nextLong(3_000));
         for (int shard : cluster.getShards()) {
@@ -346,6 +358,7 @@ public final class Simulation {
         confirmFences();
         if (random.nextBoolean()) {
             cluster.healAll();
+            runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));
         } else {
             declareLost(Site.EAST);
         }

@@ -64,7 +64,7 @@ final class ExportOptions {
     }
 
     /** Starts again if the stream breaks. The client itself retries until a stream begins. */
-    private static ExportSummary downloadFile(
+    static ExportSummary downloadFile(
             Export export, Export.Format format, Path path, long expectedCount, Terminal terminal) throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
             AtomicBoolean hasBegun = new AtomicBoolean();

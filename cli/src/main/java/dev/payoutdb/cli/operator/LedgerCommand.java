@@ -39,7 +39,9 @@ import picocli.CommandLine.Parameters;
             LedgerCommand.PayRunsCommand.class,
             LedgerCommand.SignOffCommand.class,
             LedgerCommand.SettleContradictionsCommand.class,
-            LedgerCommand.ConfirmFenceCommand.class
+            LedgerCommand.ConfirmFenceCommand.class,
+            WaiveBankCommand.class,
+            SalvageCommand.class
         })
 public final class LedgerCommand {
     private static final Pattern LEDGER_ID = Pattern.compile("s\\d+-e\\d+");
@@ -159,7 +161,7 @@ public final class LedgerCommand {
         @Option(
                 names = "--open",
                 description =
-                        "Only ledgers that need an operator: not signed off, awaiting a resume, or with unresolved or uncertain payouts, contradictions or withheld accounts.")
+                        "Only ledgers that need an operator: not signed off, awaiting a resume, or with unresolved, uncertain or salvaged payouts, contradictions or withheld accounts.")
         boolean onlyOpen;
 
         @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")

@@ -144,6 +144,16 @@ final class LedgerView {
                 .waived()
                 .forEach(waiver -> terminal.printLine(
                         "%s waives %s, which %s.".formatted(ledger.id(), waiver.name(), waiver.explanation())));
+        if (ledger.salvage().salvagedCount() > 0) {
+            terminal.printLine("%s has salvaged %s payouts, of which the shard still lacks %s.%s"
+                    .formatted(
+                            ledger.id(),
+                            Text.formatCount(ledger.salvage().salvagedCount()),
+                            Text.formatCount(ledger.salvage().missingCount()),
+                            ledger.salvage().missingCount() == 0
+                                    ? ""
+                                    : " Next: payoutdb ledger salvage list " + ledger.id()));
+        }
         if (ledger.assumption() != null) {
             terminal.printLine(ledger.id() + ": " + ledger.assumption());
         }
@@ -172,6 +182,7 @@ final class LedgerView {
     static boolean needsOperator(GapLedger ledger) {
         return !ledger.signedOff()
                 || ledger.awaitsResume()
+                || ledger.salvage().missingCount() > 0
                 || ledger.totals().stream().anyMatch(LedgerView::awaitsResubmission)
                 || ledger.countEntries(PayoutState.UNCERTAIN) > 0
                 || ledger.contradictionCount() > ledger.settledContradictionCount()

@@ -103,6 +103,9 @@ public final class PayCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (RequestFile.hasExtension(path)) {
+            return payRequestFile();
+        }
         checkUsage(batchSize >= 1 && batchSize <= 10_000, "--batch-size must be from 1 to 10000");
         checkUsage(concurrency >= 1 && concurrency <= 256, "--concurrency must be from 1 to 256");
         checkUsage(
@@ -427,5 +430,21 @@ public final class PayCommand extends ClientCommand {
 
     private PayReport createReport(Payroll payroll, RowProblems problems) {
         return new PayReport(payroll, problems, getTerminal(), isDryRun, json);
+    }
+
+    private int payRequestFile() throws IOException {
+        listGivenOptions()
+                .forEach(name -> checkUsage(
+                        RequestFileSender.OPTION_NAMES.contains(name), name + " does not apply to a .jsonl file"));
+        RequestFileSender sender = new RequestFileSender(options, getTerminal(), json);
+        try (RequestFile file = new RequestFile(path)) {
+            file.readFile(options.expectedCount);
+            if (isDryRun) {
+                return sender.printDryRun(file);
+            }
+            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::clientToken))) {
+                return sender.sendFile(file, client);
+            }
+        }
     }
 }

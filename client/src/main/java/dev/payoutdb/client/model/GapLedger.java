@@ -38,7 +38,8 @@ public record GapLedger(
         @Nullable Comparison comparison,
         Sources sources,
         @Nullable Forced forced,
-        @Nullable String assumption) {
+        @Nullable String assumption,
+        Salvage salvage) {
     public long countEntries() {
         return counts.recovered() + counts.reconstructed() + counts.unresolved();
     }
@@ -76,6 +77,13 @@ public record GapLedger(
 
     /** A witness or a bank without which an operator let the recovery go on. */
     public record Waiver(String name, String cause, String explanation) {}
+
+    /** The payouts that only returned {@code sources} had. The missing ones are neither submitted since nor dismissed. */
+    public record Salvage(
+            long salvagedCount,
+            long missingCount,
+            List<String> sources,
+            @Nullable Attribution dismissedBy) {}
 
     /** The extra steps of a forced failover. */
     public record Forced(

@@ -27,11 +27,12 @@ public final class EpochStarts {
 
     /** Returns whether {@code ledger} is known to list every acknowledged payout that its primary lacked. */
     public static boolean isComplete(StoredLedger ledger) {
-        return switch (ledger.getStart().getAssumption()) {
-            case NO_ASSUMPTION, NEW_HISTORY -> !hasUnknownRange(ledger.getStart());
-            case RESTARTED_WITNESSES -> ledger.getReceiptsRead();
-            case EMPTY_WITNESS, UNRECOGNIZED -> false;
-        };
+        return ledger.getWaivedProvidersCount() == 0
+                && switch (ledger.getStart().getAssumption()) {
+                    case NO_ASSUMPTION, NEW_HISTORY -> !hasUnknownRange(ledger.getStart());
+                    case RESTARTED_WITNESSES -> ledger.getReceiptsRead();
+                    case EMPTY_WITNESS, UNRECOGNIZED -> false;
+                };
     }
 
     /** Returns whether the seal of {@code start} relied on witnesses that may have had old disks. */

@@ -25,6 +25,7 @@ import dev.payoutdb.server.node.reads.ReadService;
 import dev.payoutdb.server.node.reconciliation.GapDigests;
 import dev.payoutdb.server.node.replication.LogServer;
 import dev.payoutdb.server.node.replication.NodeLogRepair;
+import dev.payoutdb.server.node.replication.SalvageServer;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.SnapshotServer;
 import dev.payoutdb.server.node.replication.StateRepair;
@@ -107,6 +108,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 context,
                 // Only the primary knows whether a ledger still needs the follower's data.
                 (peer, fetch) -> role instanceof Primary primary && primary.isSearched(peer, fetch),
+                (peer, fetch) -> role instanceof Primary primary && primary.isSalvaged(peer, fetch),
                 this::getTrimPosition,
                 () -> role instanceof Primary primary && primary.holdsFetches(),
                 () -> role instanceof Primary primary && primary.canConfirmEpoch(),
@@ -300,6 +302,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case FETCH_REPLY ->
                 findFollower().ifPresent(follower -> follower.getFetcher().receive(peer, envelope));
             case CHUNK_READ -> logServer.receiveChunkRead(peer, envelope);
+            case SALVAGE_READ -> new SalvageServer(context).receiveRead(peer, envelope);
             case SNAPSHOT_READ -> snapshotServer.receive(peer, envelope);
             case LOG_SUMMARY_QUERY ->
                 context.send(
@@ -319,6 +322,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case WITNESS_STATUS -> receiveWitnessStatus(peer, envelope);
             case FOLLOWER_REPORT -> detector.receiveFollowerReport(peer, envelope.getFollowerReport());
             case CHUNK_PAGE,
+                    SALVAGE_PAGE,
                     SNAPSHOT_PAGE,
                     LOG_SUMMARY,
                     SWITCHOVER_PROBE_REPLY,

@@ -24,6 +24,7 @@ import dev.payoutdb.server.node.admin.ListingQueue;
 import dev.payoutdb.server.node.admin.OpenAdminRequests;
 import dev.payoutdb.server.node.admin.OperatorActions;
 import dev.payoutdb.server.node.admin.PayRunHandler;
+import dev.payoutdb.server.node.admin.SalvageListing;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.CommitTimes;
 import dev.payoutdb.server.node.commit.Leadership;
@@ -40,6 +41,7 @@ import dev.payoutdb.server.node.reconciliation.BodyRecovery;
 import dev.payoutdb.server.node.reconciliation.ClaimScanServer;
 import dev.payoutdb.server.node.reconciliation.GapDigests;
 import dev.payoutdb.server.node.reconciliation.Reconciler;
+import dev.payoutdb.server.node.reconciliation.Salvager;
 import dev.payoutdb.server.node.replication.FollowerTracker;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
@@ -88,6 +90,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final BatchMonitor batches;
     private final BodyRecovery bodyRecovery;
     private final Reconciler reconciler;
+    private final Salvager salvager;
     private final ClaimScanServer claimScans;
     private final Switchover switchover;
     private final AutomaticSwitchovers automaticSwitchovers;
@@ -126,6 +129,13 @@ final class Primary implements NodeRole, WitnessRetention {
                 this::getReachableBodySources,
                 this::getIncarnation,
                 peer -> followers.getReport(peer).getDurable().getPosition());
+        salvager = new Salvager(
+                context,
+                scope,
+                commitLog,
+                appender,
+                leadership.shardRecord().getWitnessGroup(),
+                followers::getReplicatedPosition);
         claimScans = new ClaimScanServer(context, scope, commitLog, writes);
         reconciler = new Reconciler(
                 context,
@@ -153,6 +163,9 @@ final class Primary implements NodeRole, WitnessRetention {
         }
         commitLog.start();
         scope.repeat(FollowerTracker.SITE_POLL_INTERVAL_MS, () -> runIf(!isActive(), recoveryTrimmer::pollLostSites));
+        scope.onClose(context.environment()
+                .conditions()
+                .addSource(sink -> runIf(!isActive(), () -> recoveryTrimmer.reportConditions(sink)))::cancel);
         outbox.acceptPulls();
         reconciler.prepareSources(leadership);
         commitLog.awaitEpochStart(() -> {
@@ -175,6 +188,7 @@ final class Primary implements NodeRole, WitnessRetention {
         // The first commit needs none of the rest.
         heldReports.forEach(this::receiveFollowerReport);
         followers.start();
+        salvager.start();
         automaticSwitchovers.startReturnChecks();
     }
 
@@ -368,6 +382,14 @@ final class Primary implements NodeRole, WitnessRetention {
 
     /** Another thread reads the rows, because those of an old page are each a read of the disk. */
     private void listPage(AdminRequest request, Consumer<AdminReply.Builder> reply, Runnable onComplete) {
+        if (request.getListPayouts().getSalvaged()) {
+            scope.guard(() -> {
+                        reply.accept(SalvageListing.listPayouts(state, request.getListPayouts(), salvager.isReading()));
+                        onComplete.run();
+                    })
+                    .run();
+            return;
+        }
         Runnable sendPage = scope.guard(() -> {
             reply.accept(listings.list(request));
             onComplete.run();
@@ -463,6 +485,11 @@ final class Primary implements NodeRole, WitnessRetention {
                 (followers.isReporting(follower) && report.getDurable().getEpoch() == getEpoch())
                         || fetch.getCommitted().equals(report.getDurable());
         return fetch.getIncarnation() == report.getIncarnation() && isReportCurrent && isSearched(follower);
+    }
+
+    /** Returns whether the shard has every payout of the forked records of {@code follower}, or has salvaged it. */
+    boolean isSalvaged(String follower, Fetch fetch) {
+        return isActive() && salvager.isSalvaged(follower, fetch);
     }
 
     /** Returns the incarnation in the last message of a witness or a follower, or 0 if there was none. */

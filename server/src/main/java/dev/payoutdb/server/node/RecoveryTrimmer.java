@@ -4,7 +4,9 @@ import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.WitnessStatus;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
@@ -16,6 +18,7 @@ import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -45,6 +48,34 @@ final class RecoveryTrimmer {
         this.leadership = leadership;
         this.quorum = quorum;
         followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow);
+    }
+
+    /** Names the way out of the waits that no trimming can end. See journal/witness-stalls.md. */
+    void reportConditions(Conditions.Sink sink) {
+        List<String> fullWitnesses = quorum.getLinks().stream()
+                .filter(quorum::awaitsDiskSpace)
+                .map(WitnessLink::getName)
+                .toList();
+        ShardLog log = context.getLog();
+        long endPosition = log.getEnd().getPosition();
+        boolean isForced = EpochStarts.skipsSealQuorum(leadership.epochStart());
+        boolean lacksBodies = limitToStoredBodies(endPosition) < endPosition
+                || log.findEndOfWholeChunks(context.getState().getApplied().getPosition(), endPosition) < endPosition;
+        if (!fullWitnesses.isEmpty() && (isForced || lacksBodies)) {
+            String names = String.join(" and ", fullWitnesses);
+            sink.add(
+                    "failover_awaits_witness_space",
+                    Severity.CRITICAL,
+                    "shard " + context.shard(),
+                    "Its failover needs %s, whose disk is full. No record there may be discarded, because %s."
+                            .formatted(
+                                    names,
+                                    isForced
+                                            ? "a later forced failover may still select it"
+                                            : "it may have the last copy of a destination"),
+                    "Enlarge the disk of %s, or start the group's stopped witness%s. Declaring a site lost does not help."
+                            .formatted(names, isForced ? ", or force the failover to a group with free space" : ""));
+        }
     }
 
     /** Until a forced epoch start is committed, a later candidate may still select another history. */
@@ -128,8 +159,7 @@ final class RecoveryTrimmer {
             WitnessStatus other = leadership.sealedStatuses().get(link.getName());
             if (other != null
                     && link.isReachable()
-                    && other.getIncarnation() == link.getIncarnation()
-                    && other.getLog().getBase().getPosition() <= afterPosition
+                    && link.getRetainedAfterPosition() <= afterPosition
                     && other.getLog().getEndPosition() > own.getLog().getEndPosition()) {
                 position = Math.max(position, link.getMatchedPosition());
             }

@@ -97,6 +97,8 @@ public final class MessagePolicy {
             case PROMISE_REPLY -> new Rule(Lane.CONTROL, List.of(Party.WITNESS), promiseReaders);
             case CHUNK_READ, CHUNK_PAGE -> new Rule(Lane.BULK, logHolders, logHolders);
 
+            case SALVAGE_READ -> new Rule(Lane.BULK, shardNode, logHolders);
+            case SALVAGE_PAGE -> new Rule(Lane.BULK, logHolders, shardNode);
             case FETCH, FETCH_REPLY -> new Rule(Lane.REPLICATION, shardNode, shardNode);
             case SNAPSHOT_READ -> new Rule(Lane.REPLICATION, snapshotReaders, shardNode);
             case SNAPSHOT_PAGE -> new Rule(Lane.REPLICATION, shardNode, snapshotReaders);

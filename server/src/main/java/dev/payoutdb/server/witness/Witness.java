@@ -247,7 +247,8 @@ public final class Witness {
     /** These reads rely on no promise. A witness that restarts after the loss of its peers never serves, but has records. */
     private static boolean isUnfencedLogRead(Envelope envelope) {
         ChunkRead read = envelope.getChunkRead();
-        return envelope.getWitnessQuery().getLogOnly()
+        return envelope.hasSalvageRead()
+                || envelope.getWitnessQuery().getLogOnly()
                 || (envelope.hasChunkRead() && !read.hasGrant() && read.getContent() == ChunkRead.Content.RECORDS);
     }
 
@@ -304,6 +305,15 @@ public final class Witness {
                                 peer, Protos.createReply(envelope).setWitnessStatus(status)));
             case WITNESS_QUERY -> answerQuery(shard, peer, envelope);
             case CHUNK_READ -> chunkReads.add(peer, envelope, shard::readPage);
+            case SALVAGE_READ ->
+                messenger.send(
+                        peer,
+                        Protos.createReply(envelope)
+                                .setSalvagePage(shard.readSalvage(
+                                        envelope.getSalvageRead(),
+                                        envelope.getSalvageRead()
+                                                .getWitnessGroup()
+                                                .equals(witnessGroup))));
             case CHUNK_PAGE -> messenger.receiveReply(peer, envelope);
             default -> {}
         }

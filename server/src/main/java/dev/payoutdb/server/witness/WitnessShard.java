@@ -14,6 +14,8 @@ import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.SalvagePage;
+import dev.payoutdb.core.proto.SalvageRead;
 import dev.payoutdb.core.proto.Seal;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
@@ -302,6 +304,7 @@ final class WitnessShard {
                     && hasCurrentEntry(append.getMembership())
                     && append.getForcedEpoch() >= storage.getMetadata().getForcedEpoch();
             output.accept(reply.setReadmitted(isReadmitted())
+                    .setRetainedAfterPosition(storage.getRetainedAfterPosition())
                     .setReplaced(isReplaced())
                     .setLocationHash(locationHash)
                     .setMembershipVersion(getMembership().getVersion())
@@ -333,15 +336,29 @@ final class WitnessShard {
                 reply.setLog(storage.getActiveLog().getSummary());
                 return Result.LOG_MISMATCH;
             }
-            storage.resetTo(previous);
+            storage.recordIrregularTrim(previous.getPosition());
+            if (mayHaveDiscardedRecords(append)) {
+                storage.abandonLog(previous);
+            } else {
+                storage.resetTo(previous);
+            }
             isBaseAbandoned = false;
         }
         if (predatesForcedEpoch) {
             storage.saveMetadata(storage.getMetadata().toBuilder().setForcedEpoch(append.getForcedEpoch()));
         }
+        if (mayHaveDiscardedRecords(append) && append.getChunksList().stream().anyMatch(this::replacesRecord)) {
+            // The primary refills this witness like an empty one.
+            storage.abandonLog(LogPoint.getDefaultInstance());
+            committedPosition = 0;
+            reply.setLog(storage.getActiveLog().getSummary());
+            return Result.LOG_MISMATCH;
+        }
         // A primary that does not know this incarnation has not searched its disk for bodies.
         if (readmitted || append.getReadmitIncarnation() == incarnation) {
-            storage.trimThrough(Math.min(append.getTrimPosition(), previous.getPosition()));
+            long trimPosition = Math.min(append.getTrimPosition(), previous.getPosition());
+            storage.recordIrregularTrim(append.getTrimsForRecovery() ? trimPosition : 0);
+            storage.trimThrough(trimPosition);
         }
 
         if (append.getChunksCount() > 0 && !capacity.acceptsChunks(append)) {
@@ -388,6 +405,16 @@ final class WitnessShard {
         return point.getPosition() < log.getBase().getPosition() ? !isBaseAbandoned : log.contains(point);
     }
 
+    /** Returns whether the log is from before the last forced failover, so that any record which the primary lacks may be acknowledged. */
+    private boolean mayHaveDiscardedRecords(WitnessAppend append) {
+        return getActiveLog().getEnd().getEpoch() < append.getForcedEpoch();
+    }
+
+    private boolean replacesRecord(LogChunk chunk) {
+        return chunk.getFirstPosition() <= getActiveLog().getEnd().getPosition()
+                && !hasRecord(Protos.getFirstPoint(chunk));
+    }
+
     private void storeChunk(LogChunk chunk) {
         ShardLog log = storage.getActiveLog();
         long position = chunk.getFirstPosition();
@@ -410,5 +437,9 @@ final class WitnessShard {
             return ChunkPages.createRefusal(read);
         }
         return storage.readPage(read, Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)));
+    }
+
+    SalvagePage.Builder readSalvage(SalvageRead read, boolean isInUse) {
+        return storage.readSalvage(read, isInUse, Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)));
     }
 }

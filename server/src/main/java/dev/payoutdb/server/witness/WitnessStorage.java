@@ -8,10 +8,13 @@ import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.RecoverySource;
+import dev.payoutdb.core.proto.SalvagePage;
+import dev.payoutdb.core.proto.SalvageRead;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.LogSummaries;
+import dev.payoutdb.server.protocol.SalvageParts;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
@@ -112,19 +115,66 @@ public final class WitnessStorage {
 
     /** Detaches the active log, and continues with an empty one at {@code base}. */
     void resetTo(LogPoint base) {
+        replaceActiveLog(base, metadata.toBuilder().addDetachedLogIndexes(metadata.getActiveLogIndex()));
+    }
+
+    /** As {@link #resetTo}, but keeps the whole log until {@link #readSalvage} releases it. */
+    void abandonLog(LogPoint base) {
+        replaceActiveLog(base, metadata.toBuilder().addAbandonedLogIndexes(metadata.getActiveLogIndex()));
+    }
+
+    /** Is called before records up to {@code position} are removed, although a region may lack them. */
+    void recordIrregularTrim(long position) {
+        if (position > metadata.getIrregularTrimPosition()) {
+            saveMetadata(metadata.toBuilder().setIrregularTrimPosition(position));
+        }
+    }
+
+    long getRetainedAfterPosition() {
+        return Math.min(activeLog.getBase().getPosition(), metadata.getIrregularTrimPosition());
+    }
+
+    private void replaceActiveLog(LogPoint base, WitnessMetadata.Builder changed) {
         if (isEmpty(activeLog)) {
             activeLog.reset(base);
             return;
         }
-        WitnessMetadata.Builder changed = metadata.toBuilder().addDetachedLogIndexes(metadata.getActiveLogIndex());
         int freeIndex = 0;
-        while (changed.getDetachedLogIndexesList().contains(freeIndex)) {
+        while (changed.getDetachedLogIndexesList().contains(freeIndex)
+                || changed.getAbandonedLogIndexesList().contains(freeIndex)) {
             freeIndex++;
         }
         // The journal keeps this order, so a crash in between leaves the previous log active.
         activeLog = getLog(freeIndex);
         activeLog.reset(base);
         saveMetadata(changed.setActiveLogIndex(freeIndex));
+    }
+
+    /** Deletes the abandoned logs that {@code read} releases, and answers it. Unless the witness {@code isInUse}, all its logs are parts. */
+    SalvagePage.Builder readSalvage(SalvageRead read, boolean isInUse, int pageBytes) {
+        List<Integer> indexes = new ArrayList<>();
+        for (int index : metadata.getAbandonedLogIndexesList()) {
+            ShardLog log = getLog(index);
+            if (read.getReleasedPartIdsList()
+                    .contains(SalvageParts.createLogPart(log, 0, pageBytes).id())) {
+                log.trimThrough(log.getEnd().getPosition());
+            }
+            if (!isEmpty(log)) {
+                indexes.add(index);
+            }
+        }
+        if (indexes.size() < metadata.getAbandonedLogIndexesCount()) {
+            saveMetadata(metadata.toBuilder().clearAbandonedLogIndexes().addAllAbandonedLogIndexes(indexes));
+        }
+        if (!isInUse) {
+            indexes.addAll(metadata.getDetachedLogIndexesList());
+            indexes.add(metadata.getActiveLogIndex());
+        }
+        return SalvageParts.readPage(
+                indexes.stream()
+                        .map(index -> SalvageParts.createLogPart(getLog(index), 0, pageBytes))
+                        .toList(),
+                read);
     }
 
     /** Trims all logs through {@code position}, and frees the detached ones that become empty. */

@@ -114,6 +114,7 @@ public final class FinalAudit {
                         .verifyPayouts();
                 LedgerAudit.verifyLedgers(cluster.getModel(shard), listing.orElseThrow());
                 ReplicaAudit.verifyReplicas(cluster, shard, listing.orElseThrow());
+                SalvageAudit.verifySalvage(cluster, shard, listing.orElseThrow());
                 verifyWitnessesReadmitted(shard);
                 return listing.orElseThrow();
             } catch (Violation violation) {

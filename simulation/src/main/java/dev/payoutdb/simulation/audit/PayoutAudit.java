@@ -191,6 +191,7 @@ final class PayoutAudit {
                                         .isRefusalUntrusted(
                                                 logged.getEvidence().getIdempotencyKey(), findLastOutcomeNanos(logged))
                                 || isCancellationLost(logged)
+                                || model.isWithheldForBank(logged.getEvidence().getIdempotencyKey())
                                 || hasPaidSibling(logged)
                                 || mayCorrectForeignPayment(logged)
                                 || withheldAccountIds.contains(

@@ -21,15 +21,19 @@ import java.util.function.Consumer;
  * All that a shard's primary lists for an operator.
  *
  * @param entries each ledger's entries, by the ledger's epoch
+ * @param salvage each ledger's salvaged payouts
  */
 public record ShardListing(
-        List<StoredPayout> payouts, List<StoredLedger> ledgers, Map<Long, List<StoredPayout>> entries) {
+        List<StoredPayout> payouts,
+        List<StoredLedger> ledgers,
+        Map<Long, List<StoredPayout>> entries,
+        Map<Long, List<StoredPayout>> salvage) {
     private static final int PAGE_SIZE = 150;
 
     /** Reads the listings through a router, and returns nothing if a request fails. */
     public static Optional<ShardListing> read(SimulatedCluster cluster, Operator operator, int shard) {
         Optional<AdminReply> ledgerReply = awaitReply(cluster, onResult -> operator.listLedgers(shard, onResult));
-        Optional<List<StoredPayout>> payouts = readPayouts(cluster, operator, shard, 0);
+        Optional<List<StoredPayout>> payouts = readPayouts(cluster, operator, shard, PayoutListing.newBuilder());
         if (ledgerReply.isEmpty() || payouts.isEmpty()) {
             return Optional.empty();
         }
@@ -37,21 +41,26 @@ public record ShardListing(
                 .map(LedgerView::getLedger)
                 .toList();
         Map<Long, List<StoredPayout>> entries = new TreeMap<>();
+        Map<Long, List<StoredPayout>> salvage = new TreeMap<>();
         for (StoredLedger ledger : ledgers) {
-            Optional<List<StoredPayout>> ledgerEntries = readPayouts(cluster, operator, shard, ledger.getNewEpoch());
-            if (ledgerEntries.isEmpty()) {
+            PayoutListing.Builder filter = PayoutListing.newBuilder().setLedgerEpoch(ledger.getNewEpoch());
+            Optional<List<StoredPayout>> ledgerEntries = readPayouts(cluster, operator, shard, filter.clone());
+            Optional<List<StoredPayout>> salvaged = ledger.hasSalvage()
+                    ? readPayouts(cluster, operator, shard, filter.setSalvaged(true))
+                    : Optional.of(List.of());
+            if (ledgerEntries.isEmpty() || salvaged.isEmpty()) {
                 return Optional.empty();
             }
             entries.put(ledger.getNewEpoch(), ledgerEntries.get());
+            salvage.put(ledger.getNewEpoch(), salvaged.get());
         }
-        return Optional.of(new ShardListing(payouts.get(), ledgers, entries));
+        return Optional.of(new ShardListing(payouts.get(), ledgers, entries, salvage));
     }
 
     private static Optional<List<StoredPayout>> readPayouts(
-            SimulatedCluster cluster, Operator operator, int shard, long ledgerEpoch) {
+            SimulatedCluster cluster, Operator operator, int shard, PayoutListing.Builder listing) {
         List<StoredPayout> payouts = new ArrayList<>();
-        PayoutListing.Builder listing =
-                PayoutListing.newBuilder().setLedgerEpoch(ledgerEpoch).setLimit(PAGE_SIZE);
+        listing.setLimit(PAGE_SIZE);
         while (true) {
             Optional<AdminReply> page = awaitReply(cluster, onResult -> operator.listPayouts(shard, listing, onResult));
             if (page.isEmpty()) {

@@ -20,6 +20,7 @@ public final class LedgerModel {
     private boolean signedOff;
     final Set<LedgerUpdate.Step> steps = EnumSet.noneOf(LedgerUpdate.Step.class);
     boolean fenceConfirmed;
+    boolean waivesBank;
 
     /** Whether a later forced ledger has taken over the reading of the receipts. */
     boolean superseded;
@@ -106,7 +107,7 @@ public final class LedgerModel {
 
     /** Returns whether only an operator may sign this ledger off, under either policy. */
     public boolean needsOperator() {
-        return isForced() || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && !superseded);
+        return isForced() || waivesBank || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && !superseded);
     }
 
     /** Returns whether the manual policy lets this ledger be signed off without an operator. */

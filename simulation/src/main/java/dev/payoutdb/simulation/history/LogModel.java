@@ -41,6 +41,7 @@ public final class LogModel {
     private final NavigableMap<Long, String> keysByBodyPosition = new TreeMap<>();
     private final NavigableMap<Long, LedgerModel> ledgers = new TreeMap<>();
     private final Set<String> unresolvedKeys = new HashSet<>();
+    private final Set<String> withheldKeys = new HashSet<>();
     private final Set<String> possiblyRepeatedKeys = new HashSet<>();
 
     /** The payment hashes of the returns that were read without a payout, by key. */
@@ -106,6 +107,11 @@ public final class LogModel {
     /** Returns whether the payout was created between a possible loss of orders and the resume. */
     public boolean mayRepeatLostPayout(String idempotencyKey) {
         return possiblyRepeatedKeys.contains(idempotencyKey);
+    }
+
+    /** Returns whether a waived bank may have paid the payout. */
+    public boolean isWithheldForBank(String idempotencyKey) {
+        return withheldKeys.contains(idempotencyKey);
     }
 
     public boolean areLedgersSignedOff() {
@@ -269,6 +275,8 @@ public final class LogModel {
     private void applyLedgerUpdate(LedgerUpdate update) {
         LedgerModel ledger = getLedger(update.getLedgerEpoch());
         ledger.steps.add(update.getStep());
+        ledger.waivesBank |= update.hasWaivedProvider();
+        withheldKeys.addAll(update.getWithhold().getIdempotencyKeysList());
         if (update.hasContradiction()) {
             ledger.addContradiction(update.getContradiction());
         } else if (update.getStep() == LedgerUpdate.Step.PROMOTED) {

@@ -228,6 +228,10 @@ final class ObservedLogStore implements LogStore {
             log.trimThrough(position);
             if (log.getBase().getPosition() > basePosition) {
                 monitor.countPath(isNode ? "node.trimmed" : "witness.trimmed");
+                if (!isNode) {
+                    monitor.getHistory(shard)
+                            .recordWitnessTrim(disk, log.getBase().getPosition());
+                }
                 checkBase();
             }
         }

@@ -326,6 +326,9 @@ public final class ProtocolMonitor {
         LogPoint point = witnessReplies.get(shard).getCommittedPoint(witnessName);
         verify(
                 !status.getReadmitted()
+                        ||
+                        // A forced epoch admits its witnesses before its start commits and discards the record.
+                        status.getForcedEpoch() > point.getEpoch()
                         || point.getPosition() <= status.getLog().getBase().getPosition()
                         || LogSummaries.contains(status.getLog(), point)
                         || getHistory(shard).isDiscarded(point),

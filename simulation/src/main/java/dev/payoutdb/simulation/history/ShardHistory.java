@@ -7,6 +7,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.Violation;
 import dev.payoutdb.simulation.runtime.World;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +46,12 @@ public final class ShardHistory {
     private final Set<LogPoint> rolledBackPoints = new HashSet<>();
     private final Set<String> discardedKeys = new HashSet<>();
     private final List<Consumer<CommittedRecord>> commitObservers = new ArrayList<>();
+    private final List<LostPayout> lostPayouts = new ArrayList<>();
+    private final Map<KnownChunk.DiskId, Long> witnessTrimPositions = new HashMap<>();
     private LogModel model;
+
+    /** A committed payout that a forced failover has discarded, and the disks that had its body then. */
+    public record LostPayout(PayoutEvidence evidence, List<KnownChunk.DiskId> holders) {}
 
     ShardHistory(World world, int shard, boolean manualSignOff) {
         this.world = world;
@@ -119,6 +126,25 @@ public final class ShardHistory {
         return low;
     }
 
+    public List<LostPayout> getLostPayouts() {
+        return Collections.unmodifiableList(lostPayouts);
+    }
+
+    void recordWitnessTrim(KnownChunk.DiskId disk, long position) {
+        witnessTrimPositions.merge(disk, position, Math::max);
+    }
+
+    private void recordLostPayouts(long afterPosition) {
+        committed.stream()
+                .skip(afterPosition)
+                .filter(record -> record.content().hasPayout())
+                .forEach(record -> lostPayouts.add(new LostPayout(
+                        record.content().getPayout(),
+                        record.chunk().getBodyHolders().stream()
+                                .filter(disk -> witnessTrimPositions.getOrDefault(disk, 0L) < record.position())
+                                .toList())));
+    }
+
     public void addCommitObserver(Consumer<CommittedRecord> observer) {
         commitObservers.add(observer);
     }
@@ -181,6 +207,7 @@ public final class ShardHistory {
                     point,
                     shard,
                     forkPoint);
+            recordLostPayouts(forkPoint.getPosition());
             discardAfter(forkPoint.getPosition(), discardedPoints);
         }
         chain.forEach(chunk -> chunk.getRecords().forEach(content -> appendCommitted(chunk, content)));

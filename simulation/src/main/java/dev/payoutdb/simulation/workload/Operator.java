@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.BankWaiver;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.LedgerListing;
@@ -15,6 +16,7 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.SalvageDismissal;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WithheldKeys;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -66,6 +68,24 @@ public final class Operator {
 
     public void confirmFence(int shard, long ledgerEpoch) {
         sendAction(shard, OperatorAction.newBuilder().setConfirmFenceLedgerEpoch(ledgerEpoch));
+    }
+
+    public void waiveBank(int shard, long ledgerEpoch, String provider) {
+        sendAction(
+                shard,
+                OperatorAction.newBuilder()
+                        .setWaiveBank(BankWaiver.newBuilder()
+                                .setLedgerEpoch(ledgerEpoch)
+                                .setProvider(provider)));
+    }
+
+    public void dismissSalvage(int shard, long ledgerEpoch, long reviewedCount) {
+        sendAction(
+                shard,
+                OperatorAction.newBuilder()
+                        .setDismissSalvage(SalvageDismissal.newBuilder()
+                                .setLedgerEpoch(ledgerEpoch)
+                                .setReviewedCount(reviewedCount)));
     }
 
     public void settleContradictions(int shard, long ledgerEpoch) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.TopologyEdits;
+import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first bank stops serving its receipt log, and the files change to a second one. */
 class ClosedBankTest extends ForcedScenario {
@@ -48,20 +49,57 @@ class ClosedBankTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only that bank's log can rule out old disks, and no operator's statement replaces it",
-            withExceptions = AssertionError.class)
-    void recoversWithoutTheLogOfTheBankThatWasInForceAtTheStop() {
-        runSetUp(() -> {
-            startAndCloseBank();
-            changeBankDuringFullStop();
-            setProvider(WITHOUT_RETIRED_BANK);
-            cluster.runFor(TIMEOUT_MS);
-            operator.signOff(0, getNewestLedger().getEpoch());
-            cluster.runFor(OBSERVATION_MS);
-        });
+    void withholdsThePendingPayoutsAndPaysThroughTheNewBankOnceTheClosedOneIsWaived() {
+        startAndCloseBank();
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String pendingKey = writePayout();
+        changeBankDuringFullStop();
+        setBankConnected(true);
+        setProvider(WITHOUT_RETIRED_BANK);
+        cluster.runFor(TIMEOUT_MS);
+        LedgerModel ledger = getNewestLedger();
+        operator.signOff(0, ledger.getEpoch());
+        operator.waiveBank(0, ledger.getEpoch(), "second");
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(ledger.isReadyForSignOff()).isFalse();
+        assertThat(ledger.needsOperator()).isFalse();
 
-        assertThat(getNewestLedger().isSignedOff()).isTrue();
+        operator.waiveBank(0, ledger.getEpoch(), "bank");
+        runUntil("nothing blocks the sign-off", ledger::isReadyForSignOff);
+
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(ledger.isSignedOff()).as("signed off without an operator").isFalse();
+        operator.signOff(0, ledger.getEpoch());
+        runUntil("the sign-off pauses the outbox", getModel()::awaitsLostOrders);
+        resumeOutbox(0);
+        assertSecondBankPays();
+        assertThat(readPayout(pendingKey).getState()).isEqualTo(PayoutState.UNCERTAIN);
+        assertThat(listRemedies()).isEmpty();
+    }
+
+    @Test
+    void sendsNoPayoutAgainThatAWaivedBankPaidInTheUnknownRange() {
+        startWithOneRegion(2, 1);
+        String key = writeReplicatedUnsentPayout();
+        awaitReceipts(List.of(key));
+        loseEast();
+        network.dropPackets(
+                packet -> packet.envelope().getReceiptRead().getProvidersList().contains("bank"));
+        setProvider(WITH_RETIRED_BANK);
+        forceFailover();
+        operator.confirmFence(0, 2);
+        cluster.runFor(TIMEOUT_MS);
+        operator.confirmConfiguration(0, AgreedFields.PROVIDER, "second");
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(getNewestLedger().isReadyForSignOff()).isFalse();
+
+        operator.waiveBank(0, 2, "bank");
+        cluster.runFor(2 * TIMEOUT_MS);
+        confirmAndSignOff();
+
+        assertSecondBankPays();
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.UNCERTAIN);
     }
 
     private PacketFilter startAndCloseBank() {

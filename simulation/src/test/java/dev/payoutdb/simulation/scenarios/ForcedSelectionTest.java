@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced failover discards no log that it can reach, and deposes no primary that followed its request. */
 class ForcedSelectionTest extends ForcedScenario {
@@ -212,20 +211,6 @@ class ForcedSelectionTest extends ForcedScenario {
         setBankConnected(true);
         confirmAndSignOff();
         awaitReceipts(List.of(writePayout()));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Records that follow a lost part of the log cannot be applied",
-            withExceptions = AssertionError.class)
-    void recoversThePayoutsOfATrimmedWitnessWithoutTheRecordsBeforeThem() {
-        trimWitnessPastStandby(2);
-
-        awaitPromotionAfter(() -> operator.forceFailover(standby, SPARE_WITNESS_GROUP));
-        setBankConnected(true);
-        confirmAndSignOff();
-
-        assertThat(getNewestLedger().getKeys()).contains(witnessedKey);
     }
 
     @SeededTest

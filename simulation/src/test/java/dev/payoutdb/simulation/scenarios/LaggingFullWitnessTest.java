@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.Setting;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third site's witness fills and falls behind while the other two commit. A failover then needs it. */
 class LaggingFullWitnessTest extends Scenario {
@@ -88,74 +88,104 @@ class LaggingFullWitnessTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only an active primary searches a witness for the bodies that its log lacks",
-            withExceptions = AssertionError.class)
-    void failsOverInEvidenceOnlyModeOnceTheLostRegionIsDeclared() {
+    void namesTheWayOutInEvidenceOnlyModeAndFailsOverOnceTheThirdWitnessIsBack() {
         loseEastInEvidenceOnlyMode();
-
-        awaitPromotionAfter(() -> operator.declareSite(Site.EAST, true));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A witness is the second copy only with the incarnation that it had at the seal",
-            withExceptions = AssertionError.class)
-    void failsOverWithoutAFollowerAfterTheOtherWitnessHasRestarted() {
-        runSetUp(() -> {
-            startWithOneSmallDisk(2);
-            PacketFilter stall = stallReplication();
-            overfillCentralWitness();
-            westReplica.crash();
-            cluster.getMachines(Site.EAST).forEach(Machine::destroy);
-            stall.remove();
-            cluster.runFor(OBSERVATION_MS);
-            assertThat(standby.listConditionCodes()).contains("witness_disks_full");
-            restart(getWitness(Site.WEST));
-            runUntil("the restarted witness serves", getWitness(Site.WEST)::isServingWitness);
-        });
-
-        assertFailsOverWithoutAFollower();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A witness is the second copy only if its sealed log covers all that the full one has",
-            withExceptions = AssertionError.class)
-    void failsOverWithoutAFollowerAfterTheFullWitnessWasPausedDuringATrim() {
-        runSetUp(() -> {
-            startWithOneSmallDisk(2);
-            Machine central = getWitness(Site.CENTRAL);
-            PacketFilter earlierStall = stallReplication();
-            overfillCentralWitness();
-            central.getLoop().setPaused(true);
-            earlierStall.remove();
-            cluster.runFor(OBSERVATION_MS);
-            PacketFilter stall = stallReplication();
-            overfillCentralWitness();
-            westReplica.crash();
-            cluster.getMachines(Site.EAST).forEach(Machine::destroy);
-            stall.remove();
-            central.getLoop().setPaused(false);
-            cluster.runFor(OBSERVATION_MS);
-            assertThat(standby.listConditionCodes()).contains("witness_disks_full");
-        });
-
-        assertFailsOverWithoutAFollower();
-    }
-
-    /** Declares east lost. If the shard still has no primary, starting the stopped replica must give it one. */
-    private void assertFailsOverWithoutAFollower() {
         operator.declareSite(Site.EAST, true);
         cluster.runFor(TIMEOUT_MS);
-        long epoch = getModel().getEpoch();
-        if (epoch == 1) {
-            runSetUp(() -> awaitPromotionAfter(westReplica::start));
-        }
-        runSetUp(this::awaitSignOff);
+
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        assertWayOutIsNamed();
+        awaitPromotionAfter(getWitness(Site.EAST)::start);
+    }
+
+    @Test
+    void namesTheWayOutOfAForcedFailoverAndCompletesItOnceTheDiskGrows() {
+        startWithOneSmallDisk(2);
+        PacketFilter stall = stallReplication();
+        List<String> keys = overfillCentralWitness();
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        stall.remove();
+        operator.forceFailover(standby, "");
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        assertWayOutIsNamed();
+        awaitPromotionAfter(() -> getWitness(Site.CENTRAL).getDisk().setCapacityBytes(100_000_000));
+        assertThat(getModel().getPayouts()).hasSameSizeAs(keys);
+        cluster.runFor(OBSERVATION_MS);
+        operator.confirmFence(0, getModel().getEpoch());
+    }
+
+    private void assertWayOutIsNamed() {
+        assertThat(standby.listConditions())
+                .filteredOn(condition -> condition.getCode().equals("failover_awaits_witness_space"))
+                .singleElement()
+                .extracting(Condition::getRemedy)
+                .asString()
+                .contains("Enlarge the disk of witness-central", "start the group's stopped witness");
+    }
+
+    @Test
+    void reportsWhatARecoveryHasTrimmedSoThatNoLaterOneReliesOnIt() {
+        startWithOneSmallDisk(2);
+        PacketFilter stall = stallReplication();
+        overfillCentralWitness();
+        westReplica.crash();
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        stall.remove();
+        List<Packet> replies = recordPackets(matchFrom(getWitness(Site.CENTRAL), MessageCase.WITNESS_APPEND_REPLY));
+
+        awaitPromotionAfter(() -> operator.declareSite(Site.EAST, true));
+
+        assertThat(replies.getLast().envelope().getWitnessAppendReply().getRetainedAfterPosition())
+                .isGreaterThan(positionBeforePayouts);
+        awaitSignOff();
         operator.setOutboxPaused(0, false);
         cluster.runFor(OBSERVATION_MS);
-        assertThat(epoch).as("epoch while the replica was stopped").isGreaterThan(1);
+    }
+
+    @Test
+    void failsOverWithoutAFollowerAfterTheOtherWitnessHasRestarted() {
+        startWithOneSmallDisk(2);
+        PacketFilter stall = stallReplication();
+        overfillCentralWitness();
+        westReplica.crash();
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        stall.remove();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(standby.listConditionCodes()).contains("witness_disks_full");
+        restart(getWitness(Site.WEST));
+        runUntil("the restarted witness serves", getWitness(Site.WEST)::isServingWitness);
+
+        assertFailsOverWithoutAFollower();
+    }
+
+    @Test
+    void failsOverWithoutAFollowerAfterTheFullWitnessWasPausedDuringATrim() {
+        startWithOneSmallDisk(2);
+        Machine central = getWitness(Site.CENTRAL);
+        PacketFilter earlierStall = stallReplication();
+        overfillCentralWitness();
+        central.getLoop().setPaused(true);
+        earlierStall.remove();
+        cluster.runFor(OBSERVATION_MS);
+        PacketFilter stall = stallReplication();
+        overfillCentralWitness();
+        westReplica.crash();
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        stall.remove();
+        central.getLoop().setPaused(false);
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(standby.listConditionCodes()).contains("witness_disks_full");
+
+        assertFailsOverWithoutAFollower();
+    }
+
+    private void assertFailsOverWithoutAFollower() {
+        awaitPromotionAfter(() -> operator.declareSite(Site.EAST, true));
+        awaitSignOff();
+        operator.setOutboxPaused(0, false);
+        cluster.runFor(OBSERVATION_MS);
     }
 
     private void loseEastInEvidenceOnlyMode() {

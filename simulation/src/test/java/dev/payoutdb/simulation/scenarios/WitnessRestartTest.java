@@ -2,12 +2,15 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.server.router.Result;
+import dev.payoutdb.core.proto.Condition;
+import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The west witness restarts while the third site is down, and after the west coordinator has restarted. */
 class WitnessRestartTest extends Scenario {
@@ -70,17 +73,48 @@ class WitnessRestartTest extends Scenario {
         awaitReceipts(List.of(writePayout()));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A crashed witness waits for the third site or for an operator",
-            withExceptions = AssertionError.class)
-    void commitsAgainAfterACrashWithoutAnOperator() {
+    /** In both runs the witness gets the same answers. In one, serving would let a deposed primary commit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsAfterACrashBecauseItCannotRuleOutAForgottenEpoch(boolean hasForgottenEpoch) {
         start(2);
-        loseCentralAndRestartCoordinator();
+        Machine witness = getWitness(Site.WEST);
+        Machine coordinator = getMachine("coordinator-west");
+        Machine.DiskImage witnessDisk = witness.copyDisk();
+        Machine.DiskImage coordinatorDisk = coordinator.copyDisk();
+        if (hasForgottenEpoch) {
+            awaitPromotionAfter(() -> isolate(cluster.getMachines(Site.EAST)));
+        }
+        String key = writePayout();
+        cluster.getMachines(Site.CENTRAL).forEach(Machine::crash);
+        standby.crash();
+        westReplica.crash();
+        coordinator.restoreDisk(coordinatorDisk);
+        witness.restoreDisk(witnessDisk);
+        network.removeAllFilters();
+        List<Packet> answers = recordPackets(packet -> packet.destination().equals(witness.getName()));
 
-        restart(getWitness(Site.WEST));
+        coordinator.start();
+        witness.start();
+        cluster.runFor(TIMEOUT_MS);
 
-        assertThat(tryWrite(createSession(), createRequest())).isInstanceOf(Result.Success.class);
+        assertThat(answers.stream()
+                        .map(Packet::envelope)
+                        .flatMap(answer -> Stream.concat(
+                                answer.getPromiseReply().getPromisesMap().values().stream(),
+                                answer.getCoordinatorReply().getShardsMap().values().stream()
+                                        .map(ShardRecord::getGrant))))
+                .isNotEmpty()
+                .allMatch(grant -> grant.getEpoch() == 1);
+        assertRefused(tryWriteOnce(clients.createSession(Site.EAST), createRequest()));
+        assertThat(witness.listConditions())
+                .filteredOn(condition -> condition.getCode().equals("witness_awaits_peer"))
+                .singleElement()
+                .extracting(Condition::getRemedy)
+                .asString()
+                .contains("Start witness-central", "payoutdb site declare-lost central");
+        cluster.healAll();
+        readPayout(key);
     }
 
     private void loseCentralAndRestartCoordinator() {

@@ -113,7 +113,7 @@ public final class JournalLogStore implements LogStore {
 
     @Override
     public long getUsableBytes() {
-        return context.disk().getUsableBytes();
+        return context.disk().getUsableBytes() - (journal.getEndAddress() - journal.getDurableAddress());
     }
 
     @Override

@@ -21,7 +21,7 @@ public interface LogStore extends AutoCloseable {
     /** Returns the size of the journal's segments. */
     long getSizeBytes();
 
-    /** Returns the free space of the journal's disk, with a system call. */
+    /** Returns the space of the journal's disk that stays free once the queued entries are written, with a system call. */
     long getUsableBytes();
 
     /** Returns the number of elements in the indexes of all logs. Each takes about 40 bytes of heap. */

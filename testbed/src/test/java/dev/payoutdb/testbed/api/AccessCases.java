@@ -36,7 +36,7 @@ abstract class AccessCases {
             boolean isBackup = List.of("getBackup", "listRevokedTokens").contains(operation.id());
             assertThat(getStatus(api.auditor, operation))
                     .as(operation.id())
-                    .isEqualTo(operation.isWrite() || isBackup ? 403 : 400);
+                    .isEqualTo(operation.isWrite() || isBackup || operation.id().endsWith("Salvage") ? 403 : 400);
             assertThat(getStatus(api.operator, operation)).as(operation.id()).isEqualTo(isBackup ? 403 : 400);
         }
     }

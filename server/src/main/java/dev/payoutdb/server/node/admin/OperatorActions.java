@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.BankWaivers;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import java.util.List;
@@ -86,6 +87,20 @@ public final class OperatorActions {
             case SIGN_OFF_LEDGER_EPOCH -> beginSignOff(action);
             case CONFIRM_CONFIGURATION -> beginConfirmation(action);
             case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> beginSettlement(action);
+            case DISMISS_SALVAGE ->
+                beginLedgerAction(
+                        action,
+                        action.getDismissSalvage().getLedgerEpoch(),
+                        ledger -> ledger.row.getSalvage().getMissingCount() > 0
+                                && ledger.row.getSalvage().getCount()
+                                        == action.getDismissSalvage().getReviewedCount(),
+                        ledger -> ledger.row.getSalvage().getMissingCount() == 0
+                                ? ""
+                                : "salvaged_count=%d, but the ledger has %d. Review the others, and dismiss again."
+                                        .formatted(
+                                                action.getDismissSalvage().getReviewedCount(),
+                                                ledger.row.getSalvage().getCount()));
+            case WAIVE_BANK -> beginBankWaiver(action);
             case CONFIRM_FENCE_LEDGER_EPOCH ->
                 beginLedgerAction(
                         action,
@@ -184,6 +199,17 @@ public final class OperatorActions {
                         "The resume does not name the latest pause: expected_version=%d, but the shard has pause_version=%d."
                                 .formatted(expectedVersion, getPauseVersion()))
                 : Optional.empty();
+    }
+
+    private Supplier<AdminResult.Builder> beginBankWaiver(OperatorAction action) {
+        Function<Ledger, String> explainRefusal = ledger -> BankWaivers.findRefusal(
+                        state, ledger, action.getWaiveBank().getProvider())
+                .orElse("");
+        return beginLedgerAction(
+                action,
+                action.getWaiveBank().getLedgerEpoch(),
+                ledger -> explainRefusal.apply(ledger).isEmpty(),
+                explainRefusal);
     }
 
     private Supplier<AdminResult.Builder> beginConfirmation(OperatorAction action) {

@@ -44,6 +44,7 @@ public final class WitnessLink {
     private long lastReplySequence;
     private long sentPosition;
     private long matchedPosition;
+    private long retainedAfterPosition;
     private long confirmedRound;
     private long incarnation;
     private long readmitPosition;
@@ -138,6 +139,11 @@ public final class WitnessLink {
 
     public long getMatchedPosition() {
         return matchedPosition;
+    }
+
+    /** Returns the position after which the witness has every matched record that a region lacked. */
+    public long getRetainedAfterPosition() {
+        return retainedAfterPosition;
     }
 
     /** Returns the position up to which this witness counts in a commit. */
@@ -249,8 +255,10 @@ public final class WitnessLink {
             incarnation = reply.getIncarnation();
             readmitPosition = context.getLog().getEnd().getPosition();
             matchedPosition = 0;
+            retainedAfterPosition = 0;
         }
         reportedVersion = reply.getMembershipVersion();
+        retainedAfterPosition = Math.max(retainedAfterPosition, reply.getRetainedAfterPosition());
         if (reply.getEmpty() && retention.awaitsBodiesFromPeers(this)) {
             readmitPosition = UNREACHABLE_POSITION;
         } else if (readmitPosition == UNREACHABLE_POSITION) {

@@ -20,6 +20,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.health.SlownessWindow;
+import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -361,6 +362,7 @@ public final class WitnessQuorum {
                 .setHeartbeatDurationMs(heartbeatDurationMs)
                 .setOperationCount(context.loadCounter().getOperationCount())
                 .setRoundTripMs(fastestHeartbeatMs)
+                .setTrimsForRecovery(!leadership.recovery().hasReached(Recovery.Phase.FENCING))
                 .setTrimPosition(retention.getTrimPosition(link));
     }
 

@@ -303,7 +303,7 @@ public final class FailureDetector {
                 return;
             }
         }
-        if (plan == null && mayStartCandidacy) {
+        if (plan == null && mayStartCandidacy && !preconditions.hasUnsalvagedTail(statuses, survey.getForcedEpoch())) {
             plan = findAutomaticPlan(statuses);
         }
         if (plan != null

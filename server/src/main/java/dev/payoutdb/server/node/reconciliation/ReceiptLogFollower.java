@@ -120,6 +120,10 @@ final class ReceiptLogFollower {
                                 ? Long.MAX_VALUE
                                 : unchecked.getFirst().getEndPosition());
         subscriptions.entrySet().removeIf(entry -> !entry.getValue().running && !providers.contains(entry.getKey()));
+        if (unchecked.isEmpty()) {
+            // A bank was waived while its scan ran.
+            subscriptions.values().forEach(subscription -> subscription.blocksSending = false);
+        }
         boolean areAllChecked = true;
         for (String provider : providers) {
             Subscription subscription =
@@ -336,7 +340,7 @@ final class ReceiptLogFollower {
                 .filter(ledger -> ledger.hasOpenAssumption() || (ledger.isForced() && !ledger.areReceiptsRead()))
                 .anyMatch(ledger -> state.getConfiguration().wasInForceSince(provider, ledger.getEndPosition()));
         return isRequiredByLedger
-                ? "This bank was in force, so its log is needed even if no topology file lists it. If it has closed the account, it must serve the log once more, or you must serve a complete copy. See 'A closed bank account' in docs/deployment.md."
+                ? "This bank was in force, so its log is needed even if no topology file lists it. If it has closed the account, it must serve the log once more, or you must serve a complete copy. As the last resort, waive it with 'payoutdb ledger waive-bank'. See 'A closed bank account' in docs/deployment.md."
                 : "Remove a bank that has closed the account from provider.retired.";
     }
 }

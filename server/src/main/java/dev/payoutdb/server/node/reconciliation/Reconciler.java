@@ -123,6 +123,7 @@ public final class Reconciler implements StateListener {
         lookups.start();
         scope.repeat(SIGN_OFF_CHECK_INTERVAL_MS, this::onApplied);
         forcedRecovery.start();
+        new WaivedBankSweep(state, scope, commitLog).start();
         comparison.start();
         logFollower.start();
     }

@@ -14,6 +14,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.RequestIds;
 import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.storage.log.ShardLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -107,13 +108,20 @@ public final class LogFetcher {
                 source.get(),
                 context.createMessage()
                         .setRequestId(requestId)
-                        .setFetch(Fetch.newBuilder()
+                        .setFetch(describeTail()
                                 .setCommitted(context.getCommitted())
                                 .setEpochHistory(context.createEpochHistory(
                                         context.forkDetector().isForkProven()))
                                 .setIncarnation(context.messenger().getIncarnation())
                                 .setMaxBytes(isProbe ? 0 : maxBytes)));
         nextFetch = scope.schedule(REPLY_TIMEOUT_MS, () -> sendFetch(true));
+    }
+
+    private Fetch.Builder describeTail() {
+        ShardLog log = context.getLog();
+        return log.getEnd().getPosition() > log.getCommittedPosition()
+                ? Fetch.newBuilder().setTailEnd(log.getEnd())
+                : Fetch.newBuilder();
     }
 
     /** Returns whether the last fetch brought chunks. */

@@ -46,6 +46,7 @@ public final class LogServer implements StateListener {
     private final ChunkReadQueue chunkReads;
     private final CatchUpPacer pacer;
     private final BiPredicate<String, Fetch> isSearched;
+    private final BiPredicate<String, Fetch> isSalvaged;
     private final LongSupplier trimPosition;
     private final BooleanSupplier holdsFetches;
     private final BooleanSupplier isConfirmedPrimary;
@@ -61,12 +62,14 @@ public final class LogServer implements StateListener {
      * Creates the server.
      *
      * @param isSearched whether the follower that sent a fetch may discard its data, because no ledger still needs it
+     * @param isSalvaged whether it may discard records that this history lacks, because their payouts are salvaged
      * @param isConfirmedPrimary whether this node is an active primary whose appends the witnesses accept
      * @param awaitsBodySearch whether a snapshot will replace the log once the primary has read its bodies
      */
     public LogServer(
             ShardContext context,
             BiPredicate<String, Fetch> isSearched,
+            BiPredicate<String, Fetch> isSalvaged,
             LongSupplier trimPosition,
             BooleanSupplier holdsFetches,
             BooleanSupplier isConfirmedPrimary,
@@ -79,6 +82,7 @@ public final class LogServer implements StateListener {
         pacer = new CatchUpPacer(context, commitTimes);
         chunkReads = new ChunkReadQueue(context.environment().loop(), context.messenger());
         this.isSearched = isSearched;
+        this.isSalvaged = isSalvaged;
         this.trimPosition = trimPosition;
     }
 
@@ -111,6 +115,9 @@ public final class LogServer implements StateListener {
         if (isFork && !isDiverged && isForkAbandoned(fetch)) {
             reportAbandonedHistory(follower, previous);
             isDiverged = true;
+        }
+        if ((isDiverged || mayHaveAcknowledgedTail(fetch)) && !isSalvaged.test(follower, fetch)) {
+            return isExpired;
         }
         FetchReply.Builder reply =
                 FetchReply.newBuilder().setPrevious(previous).setCommittedPosition(committedPosition);
@@ -170,8 +177,7 @@ public final class LogServer implements StateListener {
     private void reportAbandonedHistory(String follower, LogPoint committed) {
         String message =
                 ("It had committed records up to epoch=%d position=%d that shard %d lacks, so the other processes were"
-                                + " probably started on old disks. It archives its data and reloads. Acknowledged payouts may be"
-                                + " only in that archive.")
+                                + " probably started on old disks. Its payouts are salvaged, and it then reloads.")
                         .formatted(committed.getEpoch(), committed.getPosition(), context.shard());
         if (reportedFollowers.add(follower)) {
             LOG.error("node={} has an abandoned history: {}", follower, message);
@@ -183,9 +189,24 @@ public final class LogServer implements StateListener {
                         Severity.CRITICAL,
                         follower,
                         message,
-                        ("Keep its archives. Pause the outbox, and repeat the payrolls, cancellations and pauses that followed"
+                        ("Pause the outbox, and repeat the payrolls, cancellations and pauses that followed"
                                         + " the copy of the disks. Then resume, and restart %s to clear this condition.")
                                 .formatted(context.getName()));
+    }
+
+    /**
+     * Returns whether a forced failover may have discarded the tail of the sender of {@code fetch}. A node stores its commit position
+     * only after the acknowledgement, so that tail may have the last copy of a payout.
+     */
+    private boolean mayHaveAcknowledgedTail(Fetch fetch) {
+        return fetch.hasTailEnd()
+                // An epoch start that is not applied yet may be a forced one.
+                && (context.getState().getApplied().getEpoch()
+                                < context.getCommitted().getEpoch()
+                        || context.getState()
+                                .getLedgers()
+                                .hasForcedLedgerAfter(fetch.getTailEnd().getEpoch()))
+                && Ancestry.compare(fetch.getTailEnd(), context.describeHistory()) == Ancestry.FORK;
     }
 
     public void receiveChunkRead(String peer, Envelope request) {

@@ -63,6 +63,17 @@ public final class Configuration {
                 : stored;
     }
 
+    /** Returns the row in which the ledgers that end before {@code position} do without the log of {@code provider}. */
+    public StoredConfiguration applyWaiver(String provider, long position) {
+        return stored.toBuilder().putWaiverPositions(provider, position).build();
+    }
+
+    private boolean isWaivedAt(String provider, long position) {
+        List<String> bank = listSameBank(provider);
+        return !bank.contains(getProvider())
+                && bank.stream().anyMatch(url -> position < stored.getWaiverPositionsOrDefault(url, 0));
+    }
+
     private static ShardConfiguration retainFrozenFields(ShardConfiguration record, Predicate<String> isFrozen) {
         return record.toBuilder()
                 .clearFrozenFields()
@@ -166,7 +177,7 @@ public final class Configuration {
 
     /**
      * Returns one provider for each bank that may have got a batch after {@code position}, in this log or in a lost
-     * continuation of it.
+     * continuation of it, unless an operator has waived it.
      */
     public List<String> listBanksSince(long position) {
         Map<List<String>, String> providerByBank = new LinkedHashMap<>();
@@ -177,6 +188,7 @@ public final class Configuration {
                                 .map(ProviderTerm::getProvider),
                         getRecord().getNamedProvidersList().stream())
                 .flatMap(Function.identity())
+                .filter(provider -> !isWaivedAt(provider, position))
                 .forEach(provider -> providerByBank.putIfAbsent(listSameBank(provider), provider));
         return List.copyOf(providerByBank.values());
     }

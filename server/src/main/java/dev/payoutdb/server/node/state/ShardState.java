@@ -23,6 +23,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.SalvageTable;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.migration.StateMigration;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
@@ -340,6 +341,10 @@ public final class ShardState implements StateView {
 
     public PayRunTable getPayRuns() {
         return tables.payRuns;
+    }
+
+    public SalvageTable getSalvage() {
+        return tables.salvage;
     }
 
     public ManifestTable getManifests() {

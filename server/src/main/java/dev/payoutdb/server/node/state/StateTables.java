@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.ledger.SalvageTable;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
 import dev.payoutdb.server.node.state.store.Account;
@@ -56,6 +57,7 @@ public final class StateTables {
     public final PayRunTable payRuns;
     public final ManifestTable manifests;
     public final TotalSet owedTotals;
+    public final SalvageTable salvage;
     public final PositionTable<StoredBatch> batches;
     final PositionTable<StoredLedger> ledgers;
     public final PositionTable<StoredOperatorAction> actions;
@@ -135,6 +137,8 @@ public final class StateTables {
                 unexplainedReceipts.getRowTable(),
                 unexplainedReceipts.getIndexTable(),
                 actions);
+        salvage = new SalvageTable(store);
+        tables.addAll(salvage.getTables());
         tables.addAll(historyIndexes.getTables());
         tables.addAll(manifests.getTables());
         tables.addAll(payRuns.getTables());

@@ -31,6 +31,7 @@ import dev.payoutdb.server.router.api.operator.PayRunEndpoints;
 import dev.payoutdb.server.router.api.operator.ReceiptEndpoints;
 import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
 import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
+import dev.payoutdb.server.router.api.operator.SalvageEndpoints;
 import dev.payoutdb.server.router.api.operator.ShardEndpoints;
 import dev.payoutdb.server.router.api.payouts.ClientEndpoints;
 import dev.payoutdb.server.security.Authenticator;
@@ -65,6 +66,7 @@ final class Routes {
         table.addClientRoutes(new ClientEndpoints(environment, router));
         table.addShardRoutes(new ShardEndpoints(client, router));
         table.addLedgerRoutes(new LedgerEndpoints(client, incidents));
+        table.addSalvageRoutes(new SalvageEndpoints(client, incidents));
         table.addListRoutes(new ListEndpoints(client));
         table.addExportRoutes(new ExportEndpoints(client, incidents));
         table.addResolutionRoutes(new ResolutionEndpoints(client, router));
@@ -144,6 +146,14 @@ final class Routes {
         addPost("/v1/gap-ledgers/{id}/sign-off", OPERATOR_WRITE, endpoints::signOff);
         addPost("/v1/gap-ledgers/{id}/settle-contradictions", OPERATOR_WRITE, endpoints::settleContradictions);
         addPost("/v1/gap-ledgers/{id}/confirm-fence", OPERATOR_WRITE, endpoints::confirmFence);
+        addPost("/v1/gap-ledgers/{id}/waive-bank", OPERATOR_WRITE, endpoints::waiveBank);
+        addPost("/v1/gap-ledgers/{id}/dismiss-salvage", OPERATOR_WRITE, endpoints::dismissSalvage);
+    }
+
+    private void addSalvageRoutes(SalvageEndpoints endpoints) {
+        addGet("/v1/gap-ledgers/{id}/salvaged-payouts", OPERATOR_READ, endpoints::listPayouts, CURSOR, LIMIT);
+        addGet("/v1/gap-ledgers/{id}/salvage-export", Access.OPERATOR_EXPORT, endpoints::exportLedger, FORMAT);
+        addGet("/v1/incidents/{id}/salvage-export", Access.OPERATOR_EXPORT, endpoints::exportIncident, FORMAT);
     }
 
     private void addListRoutes(ListEndpoints endpoints) {

@@ -78,7 +78,9 @@ public final class Ledger {
      * does a clean receipt log.
      */
     public boolean mayHaveLostOrders() {
-        return isForced() || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && getSupersedingEpoch() == 0);
+        return isForced()
+                || row.getWaivedProvidersCount() > 0
+                || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && getSupersedingEpoch() == 0);
     }
 
     /** Returns whether the epoch start has an assumption that the provider's log has not confirmed, or has disproved. */

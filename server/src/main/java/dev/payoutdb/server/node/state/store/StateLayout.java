@@ -30,6 +30,8 @@ public final class StateLayout {
     public static final char CANCELLED_PREFIX = 'e';
     public static final char DECLINED_PREFIX = 'h';
     public static final char CREATION_TIME_PREFIX = 't';
+    public static final char SALVAGE_PREFIX = 'S';
+    public static final char SALVAGE_INDEX_PREFIX = 'R';
 
     private static final int PAGE_BYTES = 1 << 20;
 

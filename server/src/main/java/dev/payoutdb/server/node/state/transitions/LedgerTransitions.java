@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state.transitions;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.EpochStarts;
+import dev.payoutdb.core.proto.BankWaiver;
 import dev.payoutdb.core.proto.Contradiction;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
@@ -13,6 +14,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.BankWaivers;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.ledger.LedgerRanges;
@@ -149,9 +151,29 @@ final class LedgerTransitions {
             case STEP -> applyStep(ledger, update, stamp);
             case CONTRADICTION -> applyContradiction(ledger, update.getContradiction(), stamp);
             case COMPARISON -> ledger.row.setComparison(update.getComparison());
+            case WITHHOLD ->
+                update.getWithhold().getIdempotencyKeysList().forEach(key -> outbox.withholdContradicted(key, stamp));
+            case WAIVED_PROVIDER -> completeBankWaiver(ledger, update.getWaivedProvider(), stamp);
             case UPDATE_NOT_SET ->
                 throw new IllegalStateException("Unknown ledger update at position=" + stamp.position());
         }
+    }
+
+    /** The ledger still waits for the bank, until the primary has withheld what it may have paid. */
+    void applyBankWaiver(BankWaiver waiver) {
+        Ledger ledger = state.getLedgers().getForUpdate(waiver.getLedgerEpoch());
+        if (BankWaivers.findRefusal(state, ledger, waiver.getProvider()).isEmpty()
+                && !ledger.row.getWaivedProvidersList().contains(waiver.getProvider())) {
+            ledger.row.addWaivedProviders(waiver.getProvider()).addWithholdingProviders(waiver.getProvider());
+        }
+    }
+
+    private void completeBankWaiver(Ledger ledger, String provider, RecordStamp stamp) {
+        List<String> remaining = ledger.row.getWithholdingProvidersList().stream()
+                .filter(other -> !other.equals(provider))
+                .toList();
+        ledger.row.clearWithholdingProviders().addAllWithholdingProviders(remaining);
+        rows.getHeader().setConfiguration(state.getConfiguration().applyWaiver(provider, stamp.position()));
     }
 
     private void applyStep(Ledger ledger, LedgerUpdate update, RecordStamp stamp) {

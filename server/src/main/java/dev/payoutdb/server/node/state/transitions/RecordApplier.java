@@ -40,12 +40,14 @@ public final class RecordApplier {
     private final ReplacementTransitions replacements;
     private final OutboxTransitions outbox;
     private final LedgerTransitions ledgers;
+    private final SalvageTransitions salvage;
     private final UnexplainedReceiptTransitions unexplained;
     private final LegacyRecordApplier legacy;
 
     public RecordApplier(ShardState state) {
         this.state = state;
         rows = new TableRows(state);
+        salvage = new SalvageTransitions(state, rows);
         legacy = new LegacyRecordApplier(state, rows);
         PayoutUpdater updater = new PayoutUpdater(state, rows);
         results = new ResultTransitions(state, updater);
@@ -102,7 +104,10 @@ public final class RecordApplier {
         StateHeader.Builder header = rows.getHeader();
         switch (record.getKindCase()) {
             case CLAIM -> rows.insertClaim(record.getClaim(), stamp);
-            case PAYOUT -> applyPayout(record.getPayout(), bodies.get(), stamp);
+            case PAYOUT -> {
+                applyPayout(record.getPayout(), bodies.get(), stamp);
+                salvage.countNewPayout(record.getPayout());
+            }
             case BATCH -> outbox.applyBatch(record.getBatch(), stamp);
             case OUTCOME -> outbox.applyOutcome(record.getOutcome(), stamp);
             case EPOCH_START -> {
@@ -131,6 +136,7 @@ public final class RecordApplier {
             case CONFIGURATION ->
                 header.setConfiguration(
                         state.getConfiguration().applyChange(record.getConfiguration(), stamp.position()));
+            case SALVAGE -> salvage.applySalvage(record.getSalvage(), stamp);
             case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
             case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
             case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
@@ -199,6 +205,8 @@ public final class RecordApplier {
                     state.getLedgers().clearAwaitedResumes();
                 }
             }
+            case DISMISS_SALVAGE -> salvage.applyDismissal(action.getDismissSalvage(), operator, stamp);
+            case WAIVE_BANK -> ledgers.applyBankWaiver(action.getWaiveBank());
             case SET_PRIMARY_PINNED -> applyPin(action.getSetPrimaryPinned(), operator);
             case SIGN_OFF_LEDGER_EPOCH -> ledgers.applySignOff(action, stamp);
             case SETTLE_CONTRADICTIONS_LEDGER_EPOCH -> {

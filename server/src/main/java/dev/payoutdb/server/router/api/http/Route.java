@@ -27,6 +27,8 @@ public final class Route {
         CLIENT_WRITE,
         OPERATOR_READ,
         OPERATOR_WRITE,
+        /** A read with whole account numbers. */
+        OPERATOR_EXPORT,
         BACKUP;
 
         boolean permits(Role role) {
@@ -34,7 +36,7 @@ public final class Route {
                 case PUBLIC, CLIENT_READ -> true;
                 case CLIENT_WRITE -> role == Role.CLIENT || role == Role.OPERATOR;
                 case OPERATOR_READ -> role != Role.CLIENT;
-                case OPERATOR_WRITE -> role == Role.OPERATOR;
+                case OPERATOR_WRITE, OPERATOR_EXPORT -> role == Role.OPERATOR;
                 case BACKUP -> role == Role.BACKUP;
             };
         }

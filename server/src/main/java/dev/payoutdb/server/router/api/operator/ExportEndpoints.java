@@ -32,7 +32,7 @@ public final class ExportEndpoints {
     private final AdminClient client;
     private final IncidentIndex incidents;
 
-    private record Ledger(LedgerId id, StoredLedger stored, ShardScan scan) {}
+    record Ledger(LedgerId id, StoredLedger stored, ShardScan scan) {}
 
     public ExportEndpoints(AdminClient client, IncidentIndex incidents) {
         this.client = client;
@@ -77,14 +77,26 @@ public final class ExportEndpoints {
     }
 
     public void exportLedger(Exchange exchange) {
-        LedgerId id = LedgerId.parse(
-                exchange.getPathParameter("id"), client.getTopology().getShardCount());
-        exportLedgers(exchange, List.of(id.shard()), id::equals, "There is no gap ledger " + id);
+        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        exchange.continueAfter(selectLedger(exchange), ledgers -> exportEntries(exchange, filter, ledgers));
     }
 
     public void exportIncident(Exchange exchange) {
+        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        exchange.continueAfter(selectIncident(exchange), ledgers -> exportEntries(exchange, filter, ledgers));
+    }
+
+    /** Returns the ledger that the path names. */
+    Future<List<Ledger>> selectLedger(Exchange exchange) {
+        LedgerId id = LedgerId.parse(
+                exchange.getPathParameter("id"), client.getTopology().getShardCount());
+        return selectLedgers(exchange, List.of(id.shard()), id::equals, "There is no gap ledger " + id);
+    }
+
+    /** Returns the ledgers of the incident that the path names. */
+    Future<List<Ledger>> selectIncident(Exchange exchange) {
         String incidentId = exchange.getPathParameter("id");
-        exportLedgers(
+        return selectLedgers(
                 exchange,
                 listAllShards(),
                 id -> incidents.getIncidentId(id).equals(incidentId),
@@ -95,10 +107,9 @@ public final class ExportEndpoints {
         return IntStream.range(0, client.getTopology().getShardCount()).boxed().toList();
     }
 
-    private void exportLedgers(
+    private Future<List<Ledger>> selectLedgers(
             Exchange exchange, List<Integer> shards, Predicate<LedgerId> selector, String notFoundDetail) {
-        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
-        exchange.continueAfter(readLedgers(exchange, shards), allLedgers -> {
+        return readLedgers(exchange, shards).map(allLedgers -> {
             if (shards.size() == client.getTopology().getShardCount()) {
                 allLedgers.forEach(ledger -> incidents.add(ledger.id().shard(), ledger.stored()));
             }
@@ -108,14 +119,18 @@ public final class ExportEndpoints {
             if (ledgers.isEmpty()) {
                 throw new Problem(ProblemCode.NOT_FOUND, notFoundDetail);
             }
-            startStream(
-                    exchange,
-                    filter,
-                    ledgers.stream().map(ExportEndpoints::describeLedger).toList(),
-                    ledgers.stream()
-                            .flatMap(ledger -> splitLedger(ledger, filter).stream())
-                            .toList());
+            return ledgers;
         });
+    }
+
+    private void exportEntries(Exchange exchange, PayoutListing filter, List<Ledger> ledgers) throws IOException {
+        startStream(
+                exchange,
+                filter,
+                ledgers.stream().map(ExportEndpoints::describeLedger).toList(),
+                ledgers.stream()
+                        .flatMap(ledger -> splitLedger(ledger, filter).stream())
+                        .toList());
     }
 
     /** Every shard has at least the ledger of its present epoch. The replies fix the origins of the scans. */

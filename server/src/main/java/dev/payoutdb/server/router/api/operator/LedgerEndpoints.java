@@ -6,8 +6,10 @@ import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.BankWaiver;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.SalvageDismissal;
 import dev.payoutdb.core.proto.WithheldKeys;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.Exchange;
@@ -96,6 +98,38 @@ public final class LedgerEndpoints {
 
     public void confirmFence(Exchange exchange) {
         performAction(exchange, OperatorAction.Builder::setConfirmFenceLedgerEpoch);
+    }
+
+    public void waiveBank(Exchange exchange) {
+        LedgerId id = getLedgerId(exchange);
+        OperatorRequest.read(
+                exchange,
+                ApiLimits.MAX_SINGLE_BODY_BYTES,
+                List.of("provider", "reason"),
+                request -> commitAction(
+                        exchange,
+                        id,
+                        OperatorAction.newBuilder()
+                                .setAttribution(request.getAttribution(exchange))
+                                .setWaiveBank(BankWaiver.newBuilder()
+                                        .setLedgerEpoch(id.epoch())
+                                        .setProvider(request.getText("provider")))));
+    }
+
+    public void dismissSalvage(Exchange exchange) {
+        LedgerId id = getLedgerId(exchange);
+        OperatorRequest.read(
+                exchange,
+                ApiLimits.MAX_SINGLE_BODY_BYTES,
+                List.of("salvaged_count", "reason"),
+                request -> commitAction(
+                        exchange,
+                        id,
+                        OperatorAction.newBuilder()
+                                .setAttribution(request.getAttribution(exchange))
+                                .setDismissSalvage(SalvageDismissal.newBuilder()
+                                        .setLedgerEpoch(id.epoch())
+                                        .setReviewedCount(request.getLong("salvaged_count")))));
     }
 
     static Optional<LedgerView> findLedger(AdminReply reply, long epoch) {

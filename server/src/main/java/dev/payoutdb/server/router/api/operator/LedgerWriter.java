@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LedgerSalvage;
 import dev.payoutdb.core.proto.LedgerView;
 import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.RecoverySource;
@@ -23,6 +24,7 @@ import dev.payoutdb.server.router.api.payouts.LedgerId;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes gap ledgers. */
 final class LedgerWriter {
@@ -50,6 +52,7 @@ final class LedgerWriter {
         writeTimes(json, ledger);
         writeTotals(json, ledger);
         writeCrossCheck(json, ledger);
+        writeSalvage(json, ledger.getSalvage());
         json.writeEndObject();
     }
 
@@ -104,7 +107,7 @@ final class LedgerWriter {
         if (!ledger.getRestoreReason().isEmpty()) {
             return assumption + " That was false: " + ledger.getRestoreReason();
         }
-        return assumption.isEmpty() || !ledger.getReceiptsRead()
+        return assumption.isEmpty() || !ledger.getReceiptsRead() || ledger.getWaivedProvidersCount() > 0
                 ? assumption
                 : assumption + " The bank's receipt log agrees.";
     }
@@ -159,7 +162,13 @@ final class LedgerWriter {
         json.writeObjectFieldStart("sources");
         writeStrings(json, "checked", ledger.getCheckedSourcesList());
         writeStrings(json, "unreachable", ledger.getUnreachableSourcesList());
-        List<RecoverySource> waived = ledger.getStart().getSourcesList().stream()
+        List<RecoverySource> waived = Stream.concat(
+                        ledger.getStart().getSourcesList().stream(),
+                        ledger.getWaivedProvidersList().stream()
+                                .map(provider -> RecoverySource.newBuilder()
+                                        .setName(provider)
+                                        .setDefect(RecoverySource.Defect.BANK_CLOSED)
+                                        .build()))
                 .filter(source -> source.getDefect() != RecoverySource.Defect.VERIFIED)
                 .toList();
         writeArray(json, "waived", waived, (_, source) -> {
@@ -169,6 +178,21 @@ final class LedgerWriter {
             json.writeStringField("explanation", RecoverySources.describeDefect(source.getDefect()));
             json.writeEndObject();
         });
+        json.writeEndObject();
+    }
+
+    private static void writeSalvage(JsonGenerator json, LedgerSalvage salvage) throws IOException {
+        json.writeObjectFieldStart("salvage");
+        json.writeNumberField("salvaged_count", salvage.getCount());
+        json.writeNumberField("missing_count", salvage.getMissingCount());
+        writeStrings(
+                json,
+                "sources",
+                salvage.getPartsList().stream()
+                        .map(LedgerSalvage.Part::getSource)
+                        .distinct()
+                        .toList());
+        writeAttribution(json, "dismissed_by", salvage.getDismissedBy());
         json.writeEndObject();
     }
 }

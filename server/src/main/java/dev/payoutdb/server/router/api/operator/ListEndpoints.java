@@ -141,6 +141,18 @@ public final class ListEndpoints {
                 JsonValues.writeStrings(
                         json, "key_prefixes", action.getDeclareOtherSystems().getKeyPrefixesList());
             }
+            case DISMISS_SALVAGE ->
+                writeLedgerAction(
+                        json,
+                        "dismiss_salvage",
+                        new LedgerId(shard, action.getDismissSalvage().getLedgerEpoch()));
+            case WAIVE_BANK -> {
+                writeLedgerAction(
+                        json,
+                        "waive_bank",
+                        new LedgerId(shard, action.getWaiveBank().getLedgerEpoch()));
+                json.writeStringField("provider", action.getWaiveBank().getProvider());
+            }
             case SET_PRIMARY_PINNED ->
                 json.writeStringField("action", action.getSetPrimaryPinned() ? "pin_primary" : "unpin_primary");
             case CONFIRM_CONFIGURATION -> {
@@ -165,11 +177,12 @@ public final class ListEndpoints {
         json.writeStringField("ledger_id", id.toString());
     }
 
-    private record PayoutSource(PayoutListing filter) implements ShardListing.Source<StoredPayout> {
+    record PayoutSource(PayoutListing filter) implements ShardListing.Source<StoredPayout> {
         @Override
         public String getName() {
             return "payouts %d %d %d"
                             .formatted(filter.getLedgerEpoch(), filter.getStateValue(), filter.getGapStatusValue())
+                    + (filter.getSalvaged() ? " salvaged" : "")
                     + (filter.getOwed() ? " owed" : "")
                     + (filter.getConflict() ? " conflict" : "")
                     + (filter.hasCreatedSinceMs() ? " since " + filter.getCreatedSinceMs() : "")

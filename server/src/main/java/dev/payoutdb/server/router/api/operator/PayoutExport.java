@@ -84,7 +84,7 @@ final class PayoutExport {
     private final Format format;
     private final List<String> notes;
     private final ShardMap shardMap;
-    private final PayoutWriter payoutWriter;
+    private final JsonValues.ItemWriter<StoredPayout> fieldWriter;
     private final Hasher hasher = Hashing.sha256().newHasher();
     private final Map<Group, Sum> sums = new TreeMap<>(
             Comparator.comparing(Group::status).thenComparing(Group::state).thenComparing(Group::currency));
@@ -94,10 +94,16 @@ final class PayoutExport {
 
     /** {@code notes} say what is exported. They have no quotes. */
     PayoutExport(Format format, List<String> notes, ShardMap shardMap) {
+        this(format, notes, shardMap, new PayoutWriter(shardMap)::writeFields);
+    }
+
+    /** {@code fieldWriter} writes the fields of a payout's line in JSON Lines. */
+    PayoutExport(
+            Format format, List<String> notes, ShardMap shardMap, JsonValues.ItemWriter<StoredPayout> fieldWriter) {
         this.format = format;
         this.notes = notes;
         this.shardMap = shardMap;
-        this.payoutWriter = new PayoutWriter(shardMap);
+        this.fieldWriter = fieldWriter;
         if (format == Format.CSV) {
             lines.append(CsvCells.BYTE_ORDER_MARK).append(CsvCells.formatRow(COLUMNS));
         }
@@ -120,7 +126,7 @@ final class PayoutExport {
             if (format == Format.CSV) {
                 appendCsvRow(payout);
             } else {
-                appendJsonLine(json -> payoutWriter.writeFields(json, payout));
+                appendJsonLine(json -> fieldWriter.write(json, payout));
             }
         }
         payoutCount += payouts.size();

@@ -1,0 +1,44 @@
+# Salvage: the payouts of a process that returns
+
+## Problem
+
+After a forced failover, a witness or a node of the lost site often comes back with its disk. It has acknowledged payouts that the shard lacks. Nobody read the witness, and the node
+archived its log in a format that no command reads. The operator could only run every payroll again, if the files still existed.
+
+## What to do with them
+
+| Option | Verdict |
+|---|---|
+| Merge the lost records into the log | They assume a state that the shard has left. Keys may have been used again since. |
+| Create the payouts, and send them | Their cancellations may be in a part that no source has. A corrected file may already have paid the wage. |
+| Create them as `uncertain` | It takes their keys, and each needs a cancellation and a replacement under a new key. A payroll that is run again would then pay nothing. |
+| An offline tool that reads a data directory | It needs access to each machine, leaves no record, and cannot stop a witness from truncating. |
+| List them in the ledger, and export the requests | Chosen. A payout is created only by the ordinary write, with all its checks. |
+
+A cancellation, resolution, replacement or receipt that the source does have keeps the payout out of the export. It follows the payout in the log, so the list is refused while a source is being read.
+
+The first plan exported CSV. `pay` reads CSV as people write it: it trims cells, has no metadata, takes one pay run for the whole file, and would have kept the apostrophe that protects a
+reference such as `=1+1` in a spreadsheet. The original client's retry would then conflict, and a run's cancellation would miss the payout. So the export is JSON Lines, with the API's own requests and a digest.
+
+## Keeping the records until they are read
+
+**A witness outside the group** gets no appends, so nothing had to change. It is polled for ever, because it may return without its volume first.
+
+**A witness in use** truncated its log at the first append. Holding appends back until it is read would deadlock, because the salvage may need that witness to commit. Copying the tail blocks all its shards.
+It now sets the whole log aside, which costs one metadata write, and is refilled like an empty one.
+
+**A node** gets no answer to its fetch until it is read. I first gated only the nodes that the primary finds diverged. That misses the most likely source, the old primary: it stores its commit position after the
+acknowledgement, so after a power cut its last payouts are an "uncommitted" tail, which an ordinary fetch replaces. The fetch now names the tail's end. For the same reason such a node starts no candidacy by itself.
+The price is that the list can have a request that was never acknowledged, which its client has to repeat anyway.
+
+Reading the nodes' archive files instead would need no gate, and would also cover a repair. But a node keeps only 2 million positions, and an undetected rollback can fork long before them, so the rows are needed in any
+case. A node with a damaged state may therefore still archive its log unread.
+
+## Memory and time
+
+The primary reads one page of at most 256 KiB, commits it, and then asks for the next. Each payout is one log record and one row, so the listing pages by position like any other. The source keeps no session: a part is named by a
+hash of its log's shape, and the ledger stores the parts that are complete. A new primary begins an unfinished part again, and appends only what the rows lack. One source is read at a time, or three witnesses would each append the same payouts.
+
+A new payout looks up the salvage only while some salvaged payout is missing, so the ordinary write pays one comparison.
+
+Full witnesses still take salvage records. Otherwise the forked region could not rejoin, and they could never trim.

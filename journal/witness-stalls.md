@@ -1,0 +1,49 @@
+# Two stalls that follow a second failure
+
+Both were known issues with tests that demanded progress without an operator.
+
+## A witness crashes while a site is down and a coordinator has restarted
+
+The west witness does not serve, so with the third site down nothing commits. The wait is necessary. Compare two executions:
+
+| | A | B |
+|---|---|---|
+| Earlier | Nothing | East was cut off. West took epoch 2 with the central and west coordinators and witnesses, and acknowledged payouts. |
+| Then | Central goes down. The west coordinator and witness restart. | The same, and west's nodes stop. The two restart from disks of epoch 1. |
+| The witness sees | Epoch 1 on its disk, at both coordinators and at the east witness | The same |
+
+Any rule that lets it serve in A does so in B, where the deposed primary of epoch 1 then commits over acknowledged payouts. B is within the assumptions: one witness and one coordinator have lost data.
+`WitnessRestartTest.waitsAfterACrashBecauseItCannotRuleOutAForgottenEpoch` runs both, and checks that every answer names epoch 1.
+
+| Other evidence | Verdict |
+|---|---|
+| Ask the nodes too | It would end the wait if every node answers, unless the node of epoch 2 has an old disk as well. A region's disks are put back together, so that is the likely form of B. |
+| A mark on the witness's own disk | An old disk has an old mark. |
+| The final promises of an orderly stop | Already built. They live in the coordinators' memory, and a crash leaves none. |
+| A counter that cannot roll back, as in a TPM | It would work, and needs hardware that is not assumed. |
+
+`witness_awaits_peer` names the two ways out: start the missing witness, or declare its site lost.
+
+## A failover needs a witness with a full disk
+
+That witness must trim old records to take the new ones, and may do so only where a second copy remains. Without a second node, that copy is another witness's log. Two of the four stalls were only too cautious:
+
+| Stall | Cause | Fix |
+|---|---|---|
+| The other witness has restarted | Its log was known only from the seal. | Each reply says from where its log is whole. |
+| The other witness has trimmed further | It had to cover all that the full one has. | Regular trimming removes only what each region had, so that part needs no cover. |
+
+I first wanted to drop the comparison of the bases altogether. That is wrong if an earlier recovery trimmed the other witness in reliance on this one: both copies would go. So a witness stores how far resets and recoveries
+have removed records, and reports the lower of that and its base.
+
+The other two remain:
+
+- **The failover is forced.** Until its epoch start is committed, a later forced failover may select another log, and no record is known to be committed. The witness may have the only copy of one that is then needed.
+- **The new primary lacks a body,** as in evidence-only mode. The full witness may have the last copy, because all three get the bodies while the first is slow. Saving it takes a commit, a commit takes space on that witness, and
+  making space discards it.
+
+These arguments cover the worst case. A full witness that has no body at all could trim, if the primary applied evidence before the epoch start that lists it. The catch-up avoids exactly that, for good reasons, and it was not attempted.
+`failover_awaits_witness_space` names the ways out: more disk, the third witness, or another group. The earlier condition advised declaring a site lost, which does not help here.
+
+The new test of the forced case found a crash. A witness computed its disk's size as the journal's size plus the free space. While a burst of appends was queued, both counted those bytes, so it accepted
+more than fitted, stopped, and could not open its journal again. The free space now excludes what is queued.
