@@ -31,6 +31,7 @@ paths:
         `idempotency_conflict`. After an error whose `outcome` is `unknown`, send the same request again.
       parameters:
         - $ref: '#/components/parameters/IdempotencyKeyHeader'
+        - {name: allow_repeated_wages, in: query, schema: {$ref: '#/components/schemas/AllowRepeatedWages'}}
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
@@ -1770,7 +1771,8 @@ components:
         corrects:
           description: >-
             The cancelled runs that this file corrects. It needs `pay_run_id`. A row with the account and the split of a row of
-            theirs becomes that row's replacement: submit it without `replaces`. Close each run once all rows are committed.
+            theirs becomes that row's replacement: submit it without `replaces`. The run's later files correct the same runs. Close each
+            corrected run once all rows are committed.
           type: array
           maxItems: 16
           items: {$ref: '#/components/schemas/PayRunId'}
@@ -1837,7 +1839,7 @@ components:
           description: >-
             `repeated_wage`: an earlier row pays this wage to this destination. `changed_run`: the key is new to a run that has
             others. `respelled_key`: an earlier row has this destination and another spelling of this key. `cancelled_run`: an open
-            cancelled run has this destination, and the row does not correct it. `too_late`: the row corrects a wage that is paid or
+            cancelled run has this destination or is in `corrects`, and the row corrects none of its rows. `too_late`: the row corrects a wage that is paid or
             may still be. Only `too_late` cannot be confirmed.
           type: string
           enum: [repeated_wage, changed_run, respelled_key, cancelled_run, too_late]
@@ -1846,7 +1848,7 @@ components:
         account_id: {$ref: '#/components/schemas/AccountId'}
         detail: {type: string, description: A sentence that names the earlier row and its run.}
         earlier:
-          description: The newest row that this one collides with. Null for `changed_run`.
+          description: The newest row that this one collides with. Null if there is none.
           type: [object, 'null']
           required: [pay_run_id, idempotency_key, account_id, amount_minor, currency, same_file]
           properties:
@@ -2568,7 +2570,7 @@ components:
       type: string
       enum: [state_unavailable, gateway_fence_pending, reconciliation_pending, contradictions_open, receipt_keys_unknown,
              restore_epoch_pending, restore_check_pending, first_read_pending, fence_confirmation_pending,
-             bank_list_unconfirmed, receipt_read_pending, claim_rebuild_pending, sign_off_pending, outbox_paused]
+             bank_list_unconfirmed, receipt_read_pending, claim_rebuild_pending, file_rebuild_pending, sign_off_pending, outbox_paused]
     Problem:
       description: RFC 9457 problem details. Branch on `code`.
       type: object

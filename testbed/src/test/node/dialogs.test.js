@@ -19,7 +19,7 @@ async function send(path, body) {
 async function submitPayout(key, fields = {}) {
   const destination = { routing_number: '011000015', account_number: '123456', holder_name: 'Zoë Example' };
   const payout = { idempotency_key: key, account_id: 'worker', amount_minor: 100, currency: 'USD', destination };
-  await send('/v1/payouts', { ...payout, ...fields });
+  await send('/v1/payouts', { ...payout, split: key, ...fields });
 }
 
 async function openPage(path) {
@@ -96,7 +96,8 @@ test("reports for which payouts a run's cancellation was too late", async () => 
   await dialog.getByText('too late for 3 payouts').waitFor();
   await page.keyboard.press('Escape');
 
-  await submitPayout('late', { pay_run_id: 'late-run' });
+  const destination = { routing_number: '011000015', account_number: '654321', holder_name: 'Zoë Example' };
+  await submitPayout('late', { pay_run_id: 'late-run', destination });
   await openPage('pay-runs?search=late-run');
   await getButton('Cancel pay run').click();
   await dialog.getByText('too late for 0 payouts').waitFor();

@@ -122,7 +122,7 @@ test('reissues the cancelled payout', async () => {
 
 test('stops one payout of a pay run, and then the rest', async () => {
   for (const key of ['wrong-0', 'wrong-1', 'wrong-2']) {
-    await postToOtherRouter('/v1/payouts', createPayout(key, { pay_run_id: 'wrong-file' }));
+    await postToOtherRouter('/v1/payouts', createPayout(key, { pay_run_id: 'wrong-file', split: key }));
   }
   await openPage('Pay runs');
   await search('wrong-file');

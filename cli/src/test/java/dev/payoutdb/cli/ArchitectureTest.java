@@ -130,7 +130,7 @@ class ArchitectureTest {
                 List.of("shard", "reads"),
                 List.of("commit"),
                 List.of("writes", "outbox", "replication", "admin", "configuration"),
-                List.of("failover", "reconciliation"),
+                List.of("failover", "reconciliation", "payfiles"),
                 List.of("degradation"));
         for (int level = 0; level < levels.size(); level++) {
             for (String name : levels.get(level)) {

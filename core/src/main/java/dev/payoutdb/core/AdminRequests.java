@@ -15,6 +15,8 @@ public final class AdminRequests {
                 || request.hasListActions()
                 || request.hasListChanges()
                 || request.hasCheckReissues()
+                || request.getPayFile().hasListFindings()
+                || request.getPayFile().hasCountKeys()
                 || (request.hasPayRun()
                         && !request.getPayRun().hasCancel()
                         && !request.getPayRun().hasClose()
@@ -28,6 +30,7 @@ public final class AdminRequests {
     public static boolean mayRelay(AdminRequest request) {
         return isListing(request)
                 || request.hasPayRun()
+                || request.hasPayFile()
                 || (request.hasAct()
                         && request.getAct().getActionsList().stream().allMatch(AdminRequests::stopsPayment));
     }

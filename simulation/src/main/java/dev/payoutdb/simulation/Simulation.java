@@ -30,6 +30,7 @@ import dev.payoutdb.simulation.workload.Clients;
 import dev.payoutdb.simulation.workload.Operator;
 import dev.payoutdb.simulation.workload.OperatorRoutine;
 import dev.payoutdb.simulation.workload.PayRunWorkload;
+import dev.payoutdb.simulation.workload.PayrollWorkload;
 import dev.payoutdb.simulation.workload.RandomWorkload;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class Simulation {
     private final FinalAudit audit;
     private final PayRunWorkload payRuns;
     private @Nullable UndetectedRollback rollback;
+    private final PayrollWorkload payrolls;
 
     /** What a run adds to the random faults. The seed's last decimal digit selects it. */
     public enum Mode {
@@ -117,6 +119,7 @@ public final class Simulation {
         audit = new FinalAudit(cluster, clients, operator);
         payRuns = new PayRunWorkload(clients, operator);
         routine.setCancellations(payRuns.getCancellations());
+        payrolls = new PayrollWorkload(clients, operator, payRuns.getCancellations());
     }
 
     public static Outcome runSeed(long seed) {
@@ -146,7 +149,9 @@ public final class Simulation {
         cluster.healAll();
         routine.setResolving(random.drawChance(0.3));
         routine.start();
-        payRuns.startInSomeRuns(() -> workload.isRunning() && (rollback == null || !rollback.isInLostHistory()));
+        BooleanSupplier keepsRecords = () -> workload.isRunning() && (rollback == null || !rollback.isInLostHistory());
+        payRuns.startInSomeRuns(keepsRecords);
+        payrolls.startInSomeRuns(keepsRecords);
         workload.start();
         if (random.drawChance(0.9)) {
             cluster.runFor(random.nextLong(1_000, 2_000));
@@ -163,7 +168,9 @@ public final class Simulation {
         workload.stop();
         routine.setResolving(false);
         audit.verifyShardsPay();
+        payrolls.finishPayrolls();
         List<ShardListing> listings = audit.verifyConvergence();
+        payrolls.verifyNetPayments();
         for (int shard : cluster.getShards()) {
             listings.get(shard).payouts().forEach(payRuns.getCancellations()::verifyFinalRow);
             payRuns.getFeed(shard).verifyComplete(listings.get(shard).payouts());

@@ -43,6 +43,7 @@ public final class PayoutJson {
             "reference",
             "metadata",
             "replaces");
+    private static final List<String> LABEL_FIELDS = List.of("pay_run_id", "split");
     private static final List<String> DESTINATION_FIELDS = List.of("routing_number", "account_number", "holder_name");
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
     /** Bounds the memory that one request takes before it is validated. */
@@ -76,24 +77,29 @@ public final class PayoutJson {
         return request;
     }
 
-    /** As {@link #readRequest(JsonParser, String)}, for a client's request, which may also have a {@code pay_run_id}. */
+    /** As {@link #readRequest(JsonParser, String)}, for a client's request, which may also have a {@code pay_run_id} and a {@code split}. */
     public static PayoutSubmission readSubmission(JsonParser parser, @Nullable String headerKey, String submittedBy)
             throws IOException, InvalidPayoutException {
-        String[] payRunId = {""};
+        String[] labels = {"", ""};
         PayoutRequest request = readValue(parser, headerKey, false, (name, _) -> {
-            if (!name.equals("pay_run_id")) {
+            int labelIndex = LABEL_FIELDS.indexOf(name);
+            if (labelIndex < 0) {
                 throw createUnknownFieldError("", name);
             }
-            if (!payRunId[0].isEmpty()) {
+            if (!labels[labelIndex].isEmpty()) {
                 throw new InvalidPayoutException(name, "appears twice");
             }
             if (parser.currentToken() != JsonToken.VALUE_NULL) {
-                payRunId[0] = readString(parser, "", name);
-                PayoutValidator.validatePayRunId(payRunId[0]);
+                labels[labelIndex] = readString(parser, "", name);
+                if (labelIndex == 0) {
+                    PayoutValidator.validatePayRunId(labels[0]);
+                } else {
+                    PayoutValidator.validateSplit(labels[1]);
+                }
             }
         });
         PayoutValidator.validate(request);
-        return new PayoutSubmission(request, payRunId[0], submittedBy);
+        return new PayoutSubmission(request, labels[0], submittedBy, labels[1]);
     }
 
     /**

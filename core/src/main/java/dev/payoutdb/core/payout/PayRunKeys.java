@@ -14,6 +14,14 @@ public final class PayRunKeys {
         return escapePart(payRunId) + ':';
     }
 
+    /** Returns the split from which {@code key} was derived, which is empty for any other key. */
+    public static String parseSplit(String key, String payRunId, String accountId) {
+        String prefix = deriveKey(payRunId, accountId, "") + ':';
+        return key.startsWith(prefix)
+                ? key.substring(prefix.length()).replace("%3A", ":").replace("%25", "%")
+                : "";
+    }
+
     private static String escapePart(String part) {
         return part.replace("%", "%25").replace(":", "%3A");
     }

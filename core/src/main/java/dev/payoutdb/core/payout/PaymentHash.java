@@ -76,7 +76,7 @@ public final class PaymentHash {
     }
 
     /** Leading zeros stay, because they can distinguish two accounts. */
-    private static String normalizeBankNumber(String number) {
+    static String normalizeBankNumber(String number) {
         return Ascii.toUpperCase(SEPARATORS.removeFrom(number));
     }
 }

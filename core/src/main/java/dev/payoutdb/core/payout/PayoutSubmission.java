@@ -8,8 +8,17 @@ import dev.payoutdb.core.proto.PayoutRequest;
  *
  * @param payRunId the pay run, or empty
  * @param submittedBy the name of the credential, or empty
+ * @param split tells apart the payouts of one account in one run, or is empty
  */
-public record PayoutSubmission(PayoutRequest request, String payRunId, String submittedBy) {
+public record PayoutSubmission(PayoutRequest request, String payRunId, String submittedBy, String split) {
+    public PayoutSubmission(PayoutRequest request, String payRunId, String submittedBy) {
+        this(request, payRunId, submittedBy, "");
+    }
+
+    public PayoutSubmission withReplaces(String replacedKey) {
+        return new PayoutSubmission(request.toBuilder().setReplaces(replacedKey).build(), payRunId, submittedBy, split);
+    }
+
     public static PayoutSubmission createUnlabelled(PayoutRequest request) {
         return new PayoutSubmission(request, "", "");
     }

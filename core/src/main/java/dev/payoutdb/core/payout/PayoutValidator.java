@@ -106,6 +106,13 @@ public final class PayoutValidator {
         }
     }
 
+    /** An empty split is the same as none. */
+    public static void validateSplit(String split) throws InvalidPayoutException {
+        if (!split.isEmpty()) {
+            validateIdentifier("split", split, MAX_KEY_LENGTH);
+        }
+    }
+
     public static InvalidPayoutException createAmountError() {
         return new InvalidPayoutException("amount_minor", "must be a JSON integer from 1 to " + MAX_AMOUNT_MINOR);
     }

@@ -73,6 +73,13 @@ public enum Setting {
     ROUTER_WARM_UP_WAIT_MS(4_000, 0, 60_000),
     /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
     MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
+    /** Equal wages to one destination collide within this time, unless both runs state their period. See journal/pay-files.md. */
+    DUPLICATE_WINDOW_MS(96 * 3_600_000L, 0, 35 * 86_400_000L),
+    /**
+     * 1 refuses a declared file without a control total, which is the only evidence of a file that is cut between two rows. It is off
+     * because not every payroll system reports one. Turn it on if yours does. See journal/pay-files.md.
+     */
+    REQUIRE_CONTROL_TOTAL(0, 0, 1),
     /** How long a router tries to answer a read before it refuses. */
     READ_TIMEOUT_MS(2_000, 1, 50_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */

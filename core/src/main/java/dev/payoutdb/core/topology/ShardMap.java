@@ -27,6 +27,11 @@ public record ShardMap(int shardCount) {
         return getShard(idempotencyKey);
     }
 
+    /** Returns the shard that decides about the files of {@code employer}. */
+    public int getHomeShard(String employer) {
+        return getShard(employer);
+    }
+
     private int getShard(String identifier) {
         int hash = Hashing.murmur3_32_fixed()
                 .hashString(identifier, StandardCharsets.UTF_8)

@@ -328,6 +328,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     SWITCHOVER_PROBE_REPLY,
                     CLAIM_REPLY,
                     CLAIM_SCAN_REPLY,
+                    WAGE_REPLY,
                     RECEIPT_NOTICE_REPLY,
                     RECEIPT_PAGE,
                     CONFIGURATION_REPORT,

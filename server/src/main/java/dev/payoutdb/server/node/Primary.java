@@ -37,6 +37,8 @@ import dev.payoutdb.server.node.failover.Switchover;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.outbox.Outbox;
+import dev.payoutdb.server.node.payfiles.PayFileService;
+import dev.payoutdb.server.node.payfiles.WageServer;
 import dev.payoutdb.server.node.reconciliation.BodyRecovery;
 import dev.payoutdb.server.node.reconciliation.ClaimScanServer;
 import dev.payoutdb.server.node.reconciliation.GapDigests;
@@ -97,6 +99,8 @@ final class Primary implements NodeRole, WitnessRetention {
     private final AdminListings listings;
     private final ListingQueue listingQueue;
     private final PayRunHandler payRuns;
+    private final PayFileService payFiles;
+    private final WageServer wages;
     private final OperatorActions actions;
     private final OpenAdminRequests adminRequests;
 
@@ -153,6 +157,8 @@ final class Primary implements NodeRole, WitnessRetention {
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
+        payFiles = new PayFileService(context, scope, commitLog, switchover::isDraining);
+        wages = new WageServer(context, scope, commitLog, writes);
         actions = new OperatorActions(state, commitLog);
         adminRequests = new OpenAdminRequests(context, scope);
     }
@@ -190,6 +196,7 @@ final class Primary implements NodeRole, WitnessRetention {
         followers.start();
         salvager.start();
         automaticSwitchovers.startReturnChecks();
+        payFiles.start();
     }
 
     private void onResultAppended() {
@@ -309,6 +316,7 @@ final class Primary implements NodeRole, WitnessRetention {
             case SWITCHOVER_REQUEST -> automaticSwitchovers.receiveRequest(peer, envelope.getSwitchoverRequest());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
             case RECEIPT_NOTICE -> runIf(canConfirmEpoch(), () -> reconciler.receiveNotice(peer, envelope));
+            case WAGE_QUERY -> runIf(isCommitting(), () -> wages.receiveQuery(peer, envelope));
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {
                 return isCommitting() && receiveAdminRequest(peer, envelope);
@@ -334,6 +342,8 @@ final class Primary implements NodeRole, WitnessRetention {
                             (code, message) -> AdminResults.reply(context, router, envelope, code, message));
                 }
             }
+            case PAY_FILE ->
+                payFiles.handleRequest(request.getPayFile(), adminRequests.openRequest(router, envelope)::sendReply);
             default -> receiveShardRequest(router, envelope);
         }
         return true;
@@ -370,7 +380,9 @@ final class Primary implements NodeRole, WitnessRetention {
                 actions.perform(request.getAct(), open::sendReply);
             }
             case PAY_RUN ->
-                listingQueue.add(scope.guard(() -> payRuns.handleRequest(request.getPayRun(), open::sendReply)));
+                listingQueue.add(scope.guard(() -> payRuns.handleRequest(
+                        request.getPayRun(),
+                        reply -> payFiles.completeRunRequest(request.getPayRun(), reply, open::sendReply))));
             case CHECK_REISSUES ->
                 listingQueue.add(scope.guard(() ->
                         open.sendReply(ReissueChecker.checkReissues(state, appender, request.getCheckReissues()))));

@@ -3,17 +3,12 @@ package dev.payoutdb.server.router;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Epoch;
-import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.NewPayoutRules;
-import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.LogPoint;
-import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,8 +64,7 @@ final class BatchWrite {
         this.unfinishedCount = payoutCount;
     }
 
-    void start(List<PayoutSubmission> payouts) {
-        long timeoutMs = environment.getSetting(Setting.WRITE_TIMEOUT_MS);
+    void start(List<PayoutAdmission.Verdict> payouts, long timeoutMs) {
         deadlineMs = environment.loop().monotonicMillis() + timeoutMs;
         timeout = environment.loop().schedule(timeoutMs, this::failUnfinished);
         ShardMap shardMap = environment.getTopology().getShardMap();
@@ -78,8 +72,9 @@ final class BatchWrite {
         Set<String> contendedKeys = new HashSet<>();
         for (int index = 0; index < payouts.size(); index++) {
             PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
-            write.creationRefusal = findCreationRefusal(write.request);
-            if (dispatcher.outages.isDown(write.accountShard)) {
+            if (write.creationRefusal != null && write.creationRefusal.retryAfterMs() > 0) {
+                setResult(index, new Result.Failure<>(write.creationRefusal));
+            } else if (dispatcher.outages.isDown(write.accountShard)) {
                 setResult(index, createOutageRefusal(write, write.accountShard));
             } else if (write.needsClaim() && dispatcher.outages.isDown(write.claimShard)) {
                 setResult(index, createOutageRefusal(write, write.claimShard));
@@ -161,15 +156,6 @@ final class BatchWrite {
         return createShardRefusal(write, shard, dispatcher.outages.describeOutage(shard));
     }
 
-    private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
-        try {
-            NewPayoutRules.validate(request, environment.getSetting(Setting.MAX_AMOUNT_USD));
-            return null;
-        } catch (InvalidPayoutException e) {
-            return RouterError.create(ErrorCode.INVALID_REQUEST, requireNonNull(e.getMessage()), e.getField());
-        }
-    }
-
     private WriteSequence createSequence(WriteStage stage, PendingWrite write) {
         return new WriteSequence(dispatcher.getChannel(stage, stage.getShard(write)));
     }
@@ -244,6 +230,14 @@ final class BatchWrite {
                                 "replaces does not name a replaceable payout. " + result.getMessage(),
                                 "replaces"));
             }
+            case STALE_ADMISSION ->
+                rejectWrite(
+                        write,
+                        RouterError.createRefusal(
+                                ErrorCode.SHARD_UNAVAILABLE,
+                                "The home shard has lost records since it admitted the payout. Send the same request again.",
+                                false,
+                                environment.random()));
             case TOKEN_LOST ->
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));

@@ -4,6 +4,7 @@ import dev.payoutdb.core.AdminRequests;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
@@ -19,8 +20,10 @@ import dev.payoutdb.server.protocol.RequestIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -42,6 +45,8 @@ final class ControlClient {
         /** The reason that the last refusal gave. */
         String refusalMessage = "";
 
+        Blocker refusalBlocker = Blocker.NO_BLOCKER;
+
         private final List<Long> attemptIds = new ArrayList<>();
         private final Consumer<Result<T>> callback;
         private Cancellable timeout = () -> {};
@@ -62,7 +67,8 @@ final class ControlClient {
                         ? "No reply from %s within timeoutMs=%d.".formatted(target, timeoutMs)
                         : "Refused by %s for timeoutMs=%d. %s".formatted(target, timeoutMs, refusalMessage);
                 finish(new Result.Failure<>(RouterError.createRefusal(
-                        ErrorCode.SHARD_UNAVAILABLE, message, outcomeUnknown, environment.random())));
+                                ErrorCode.SHARD_UNAVAILABLE, message, outcomeUnknown, environment.random())
+                        .withBlocker(refusalBlocker)));
             });
             sendAttempt();
         }
@@ -90,6 +96,7 @@ final class ControlClient {
             timeout.cancel();
             retry.cancel();
             attemptIds.forEach(calls::remove);
+            payFileCalls.remove(this);
             callback.accept(result);
         }
     }
@@ -97,6 +104,7 @@ final class ControlClient {
     private final Environment environment;
     private final NodeDirectory directory;
     private final Map<Long, Call<?>> calls = new HashMap<>();
+    private final Set<Call<?>> payFileCalls = new LinkedHashSet<>();
     private final RequestIds requestIds;
     /** Counts unanswered attempts, so that the next call begins with the coordinator that last answered. */
     private int coordinatorOffset;
@@ -114,10 +122,18 @@ final class ControlClient {
         }
     }
 
+    /** Payouts wait for these requests, so a new primary gets them at once. */
+    void resendPayFileRequests(int shard) {
+        payFileCalls.stream().filter(call -> call.shard == shard).forEach(call -> call.scheduleAttempt(0));
+    }
+
     void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
         new Call<AdminReply>(shard, callback) {
             @Override
             void sendAttempt() {
+                if (request.hasPayFile()) {
+                    payFileCalls.add(this);
+                }
                 String path = directory.findPrimaryPath(shard);
                 if (path == null) {
                     scheduleAttempt(PRIMARY_RETRY_MS);
@@ -128,7 +144,7 @@ final class ControlClient {
                     return;
                 }
                 send(path, Envelope.newBuilder().setAdminRequest(request));
-                if (AdminRequests.isListing(request) || request.hasPayRun()) {
+                if (AdminRequests.isListing(request) || request.hasPayRun() || request.hasPayFile()) {
                     scheduleAttempt(LISTING_RESEND_MS);
                 }
                 outcomeUnknown = !AdminRequests.isListing(request);
@@ -140,6 +156,7 @@ final class ControlClient {
                 switch (result.getCode()) {
                     case NOT_PRIMARY -> {
                         refusalMessage = result.getMessage();
+                        refusalBlocker = result.getBlocker();
                         directory.refreshShard(shard);
                         scheduleAttempt(PRIMARY_RETRY_MS);
                     }

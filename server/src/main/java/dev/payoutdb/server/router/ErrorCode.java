@@ -9,6 +9,8 @@ public enum ErrorCode {
     IDEMPOTENCY_CONFLICT,
     /** A later request of an operator may have overtaken this one. */
     VERSION_CONFLICT,
+    /** The file of a payout of a pay run has findings. */
+    PRECONDITION_FAILED,
     TOKEN_LOST,
     STALENESS_BUDGET_EXCEEDED,
     TOKEN_NOT_REACHED,

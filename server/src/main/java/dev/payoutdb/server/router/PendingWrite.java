@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.WriteAdmission;
 import dev.payoutdb.core.topology.ShardMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class PendingWrite {
     final ByteString body;
     final int claimShard;
     final int accountShard;
+    final @Nullable WriteAdmission admission;
     /** The epoch that committed the key's claim, or 0 while there is none. */
     long claimEpoch;
 
@@ -29,8 +31,7 @@ final class PendingWrite {
     /** Another write of the request has the same key, so this router must keep their claims in order. */
     boolean sharesKey;
     /** Why the request may not create a payout. It is then sent without a claim, so that it can only replay a stored one. */
-    @Nullable
-    RouterError creationRefusal;
+    final @Nullable RouterError creationRefusal;
 
     /** The write is sent without a claim until the primary has checked {@code replaces}, because a claim is permanent. */
     boolean checksReplacement;
@@ -46,10 +47,12 @@ final class PendingWrite {
 
     boolean finished;
 
-    PendingWrite(BatchWrite owner, int index, PayoutSubmission submission, ShardMap shardMap) {
+    PendingWrite(BatchWrite owner, int index, PayoutAdmission.Verdict verdict, ShardMap shardMap) {
         this.owner = owner;
         this.index = index;
-        this.submission = submission;
+        this.submission = verdict.submission();
+        this.admission = verdict.admission();
+        this.creationRefusal = verdict.refusal();
         this.request = submission.request();
         this.body = request.toByteString();
         this.claimShard = shardMap.getClaimShard(request.getIdempotencyKey());

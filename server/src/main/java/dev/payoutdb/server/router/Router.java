@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ public final class Router {
             1_000,
             "",
             "",
-            Blocker.NO_BLOCKER));
+            Blocker.NO_BLOCKER,
+            null));
 
     private final Environment environment;
     private final NodeDirectory directory;
@@ -97,26 +99,31 @@ public final class Router {
 
     private void onPrimaryChanged(int shard) {
         writes.onPrimaryChanged(shard);
+        control.resendPayFileRequests(shard);
     }
 
     /** Writes 1 to {@link #MAX_BATCH_SIZE} valid payouts, with metadata sorted by key, as if they came one by one. */
     public void writePayouts(
             List<PayoutRequest> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
-        submitPayouts(payouts.stream().map(PayoutSubmission::createUnlabelled).toList(), token, callback);
+        submitPayouts(payouts.stream().map(PayoutSubmission::createUnlabelled).toList(), false, token, callback);
     }
 
-    /** As {@link #writePayouts}, with each payout's pay run and credential. */
+    /** As {@link #writePayouts}, with each payout's labels. The home shard must admit each payout of a pay run first. */
     public void submitPayouts(
-            List<PayoutSubmission> payouts, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
+            List<PayoutSubmission> payouts,
+            boolean allowsRepeatedWages,
+            SessionToken token,
+            Consumer<BatchResponse<WrittenPayout>> callback) {
         checkBatchSize(payouts.size());
-        new BatchWrite(
-                        environment,
-                        writes,
-                        this::createRead,
-                        token,
-                        payouts.size(),
-                        callback.andThen(this::recordShards))
-                .start(payouts);
+        long timeoutMs = environment.getSetting(Setting.WRITE_TIMEOUT_MS);
+        long startMs = environment.loop().monotonicMillis();
+        BatchWrite write = new BatchWrite(
+                environment, writes, this::createRead, token, payouts.size(), callback.andThen(this::recordShards));
+        new PayoutAdmission(environment, control, writes, payouts).start(allowsRepeatedWages, verdicts -> {
+            long elapsedMs = environment.loop().monotonicMillis() - startMs;
+            // An admission that has timed out must leave time for the payouts without a run.
+            write.start(verdicts, Math.max(timeoutMs - elapsedMs, Math.ceilDiv(timeoutMs, 4)));
+        });
     }
 
     private void recordShards(BatchResponse<WrittenPayout> response) {

@@ -2,7 +2,9 @@ package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ReadResult;
+import dev.payoutdb.core.proto.StoredPayFile;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A failed request.
@@ -13,6 +15,7 @@ import java.util.random.RandomGenerator;
  * @param field the request field at fault, or empty
  * @param ledgerId for {@link ErrorCode#TOKEN_LOST}, the ledger of the epoch that started without the record; otherwise empty
  * @param blocker why the shard's state does not permit the request, if that is the cause
+ * @param payFile the file whose findings are the cause
  */
 public record RouterError(
         ErrorCode code,
@@ -21,12 +24,13 @@ public record RouterError(
         long retryAfterMs,
         String field,
         String ledgerId,
-        Blocker blocker) {
+        Blocker blocker,
+        @Nullable StoredPayFile payFile) {
     private static final long MIN_RETRY_AFTER_MS = 1_000;
     private static final long MAX_RETRY_AFTER_MS = 3_000;
 
     static RouterError create(ErrorCode code, String message, String field) {
-        return new RouterError(code, message, false, 0, field, "", Blocker.NO_BLOCKER);
+        return new RouterError(code, message, false, 0, field, "", Blocker.NO_BLOCKER, null);
     }
 
     static RouterError createRefusal(ErrorCode code, String message, boolean outcomeUnknown, RandomGenerator random) {
@@ -37,7 +41,8 @@ public record RouterError(
                 random.nextLong(MIN_RETRY_AFTER_MS, MAX_RETRY_AFTER_MS),
                 "",
                 "",
-                Blocker.NO_BLOCKER);
+                Blocker.NO_BLOCKER,
+                null);
     }
 
     static RouterError createReadRefusal(int shard, ReadResult.Status status, RandomGenerator random) {
@@ -67,11 +72,23 @@ public record RouterError(
     }
 
     RouterError withUnknownOutcome() {
-        return new RouterError(code, message, true, retryAfterMs, field, ledgerId, blocker);
+        return new RouterError(code, message, true, retryAfterMs, field, ledgerId, blocker, payFile);
     }
 
     RouterError withBlocker(Blocker newBlocker) {
-        return new RouterError(code, message, outcomeUnknown, retryAfterMs, field, ledgerId, newBlocker);
+        return new RouterError(code, message, outcomeUnknown, retryAfterMs, field, ledgerId, newBlocker, payFile);
+    }
+
+    static RouterError createFileRefusal(StoredPayFile file, String message) {
+        return new RouterError(
+                ErrorCode.PRECONDITION_FAILED,
+                message,
+                false,
+                0,
+                "",
+                "",
+                Blocker.NO_BLOCKER,
+                file.hasId() ? file.toBuilder().clearConfirmation().build() : null);
     }
 
     static RouterError createTokenLost(int shard, long ledgerEpoch) {
@@ -79,7 +96,7 @@ public record RouterError(
         String message =
                 "A forced failover or a start from old disks discarded a record that this session has seen. See gap ledger "
                         + ledgerId + ", and continue without the token.";
-        return new RouterError(ErrorCode.TOKEN_LOST, message, false, 0, "", ledgerId, Blocker.NO_BLOCKER);
+        return new RouterError(ErrorCode.TOKEN_LOST, message, false, 0, "", ledgerId, Blocker.NO_BLOCKER, null);
     }
 
     static RouterError createInvalidToken(int shard) {

@@ -43,9 +43,13 @@ enum WriteStage {
                             .setClaimEpoch(write.claimEpoch)
                             .setCheckReplacement(write.checksReplacement)
                             .setPayRunId(write.submission.payRunId())
+                            .setSplit(write.submission.split())
                             .setSubmittedBy(write.submission.submittedBy())
                             .setSubmissionId(write.submissionId)
                             .addAllToken(write.owner.getTokenPoints(write.accountShard));
+                    if (write.admission != null) {
+                        payout.setAdmission(write.admission);
+                    }
                     if (write.delegatedClaim != null) {
                         payout.setDelegatedClaim(write.delegatedClaim);
                     }

@@ -112,7 +112,7 @@ public final class MessagePolicy {
                     SWITCHOVER_REQUEST,
                     LOG_SUMMARY_QUERY,
                     LOG_SUMMARY -> new Rule(Lane.CONTROL, shardNode, shardNode);
-            case CLAIM_SCAN, CLAIM_SCAN_REPLY, RECEIPT_NOTICE, RECEIPT_NOTICE_REPLY ->
+            case CLAIM_SCAN, CLAIM_SCAN_REPLY, WAGE_QUERY, WAGE_REPLY, RECEIPT_NOTICE, RECEIPT_NOTICE_REPLY ->
                 new Rule(Lane.BULK, Party.ANY_NODE, Party.ANY_NODE);
 
             case PULL, BATCH_REPORT -> new Rule(Lane.CONTROL, Party.GATEWAY, Party.SHARD_NODE);

@@ -256,7 +256,7 @@ public final class Operator {
         sendToPrimary(shard, AdminRequest.newBuilder().setAct(actions), _ -> {});
     }
 
-    void sendToPrimary(int shard, AdminRequest.Builder request, Consumer<Result<AdminReply>> onResult) {
+    public void sendToPrimary(int shard, AdminRequest.Builder request, Consumer<Result<AdminReply>> onResult) {
         AdminRequest built = request.build();
         callRouter(router -> router.sendToPrimary(shard, built, TIMEOUT_MS, onResult));
     }

@@ -74,32 +74,49 @@ public final class Session {
         submitPayouts(submissions, onResults);
     }
 
+    /** Submits payouts as new wages, so that only their keys and cancelled runs can refuse them. */
     public void submitPayouts(List<PayoutSubmission> submissions, Consumer<List<Result<WrittenPayout>>> onResults) {
+        submitPayouts(submissions, true, false, onResults);
+    }
+
+    /** Submits rows without a waiver. The home shard may set {@code replaces} in those of a correction. */
+    public void submitFileRows(
+            List<PayoutSubmission> rows, boolean isCorrection, Consumer<List<Result<WrittenPayout>>> onResults) {
+        submitPayouts(rows, false, isCorrection, onResults);
+    }
+
+    private void submitPayouts(
+            List<PayoutSubmission> submissions,
+            boolean allowsRepeatedWages,
+            boolean isCorrection,
+            Consumer<List<Result<WrittenPayout>>> onResults) {
         List<PayoutRequest> requests =
                 submissions.stream().map(PayoutSubmission::request).toList();
         callRouter(OptionalLong.empty(), (target, demand) -> {
-            List<WriteHistory.Attempt> attempts =
-                    requests.stream().map(clients.writes::recordAttempt).toList();
-            target.submitPayouts(submissions, demand.options().token(), response -> {
-                checkBatchOrder(response.results());
-                for (int index = 0; index < requests.size(); index++) {
-                    Result<WrittenPayout> result = response.results().get(index);
-                    checkResult("write", requests.get(index).getIdempotencyKey(), result, demand);
-                    switch (result) {
-                        case Result.Success<WrittenPayout>(WrittenPayout written) -> {
-                            clients.writes.recordSuccess(attempts.get(index), written);
-                            checker.checkShownPayout(written.payout(), response.token());
-                            checkReplay(written.payout(), demand);
-                            checker.checkTokenAccepted(
-                                    written.payout().getEvidence().getAccountId(), demand);
+            List<WriteHistory.Attempt> attempts = requests.stream()
+                    .map(request -> clients.writes.recordAttempt(request, isCorrection))
+                    .toList();
+            target.submitPayouts(
+                    submissions, allowsRepeatedWages, demand.options().token(), response -> {
+                        checkBatchOrder(response.results());
+                        for (int index = 0; index < requests.size(); index++) {
+                            Result<WrittenPayout> result = response.results().get(index);
+                            checkResult("write", requests.get(index).getIdempotencyKey(), result, demand);
+                            switch (result) {
+                                case Result.Success<WrittenPayout>(WrittenPayout written) -> {
+                                    clients.writes.recordSuccess(attempts.get(index), written);
+                                    checker.checkShownPayout(written.payout(), response.token());
+                                    checkReplay(written.payout(), demand);
+                                    checker.checkTokenAccepted(
+                                            written.payout().getEvidence().getAccountId(), demand);
+                                }
+                                case Result.Failure<WrittenPayout>(RouterError error) ->
+                                    clients.writes.recordFailure(attempts.get(index), error);
+                            }
                         }
-                        case Result.Failure<WrittenPayout>(RouterError error) ->
-                            clients.writes.recordFailure(attempts.get(index), error);
-                    }
-                }
-                acceptToken(demand, response.token());
-                onResults.accept(response.results());
-            });
+                        acceptToken(demand, response.token());
+                        onResults.accept(response.results());
+                    });
         });
     }
 

@@ -33,10 +33,19 @@ public final class WriteHistory {
     /** One item of one request. */
     static final class Attempt {
         private final PayoutRequest request;
+        private final boolean isCorrection;
         private boolean reportedNotCommitted;
 
-        private Attempt(PayoutRequest request) {
+        private Attempt(PayoutRequest request, boolean isCorrection) {
             this.request = request;
+            this.isCorrection = isCorrection;
+        }
+
+        /** Returns the request as the router has written it, if {@code evidence} is its payout. */
+        private PayoutRequest getWrittenRequest(PayoutEvidence evidence) {
+            return isCorrection
+                    ? request.toBuilder().setReplaces(evidence.getReplaces()).build()
+                    : request;
         }
     }
 
@@ -52,7 +61,7 @@ public final class WriteHistory {
         }
     }
 
-    /** Returns the first request of each key, in the order of sending. */
+    /** Returns the first request of each key, in the order of sending, except the wages of files. */
     public List<PayoutRequest> getFirstRequests() {
         return firstRequests;
     }
@@ -65,12 +74,13 @@ public final class WriteHistory {
         return acknowledgedRequests.containsKey(idempotencyKey);
     }
 
-    Attempt recordAttempt(PayoutRequest request) {
+    Attempt recordAttempt(PayoutRequest request, boolean isCorrection) {
         List<Attempt> attempts = attemptsByKey.computeIfAbsent(request.getIdempotencyKey(), _ -> new ArrayList<>());
-        if (attempts.isEmpty()) {
+        // Other workloads repeat these requests without their run, which would bypass the checks of a file.
+        if (attempts.isEmpty() && !WageAudit.isWage(request)) {
             firstRequests.add(request);
         }
-        attempts.add(new Attempt(request));
+        attempts.add(new Attempt(request, isCorrection));
         return attempts.getLast();
     }
 
@@ -83,10 +93,11 @@ public final class WriteHistory {
                 "Sent %s, got %s",
                 attempt.request,
                 written.payout());
-        PayoutRequest earlier = acknowledgedRequests.put(key, attempt.request);
+        PayoutRequest request = attempt.getWrittenRequest(written.payout().getEvidence());
+        PayoutRequest earlier = acknowledgedRequests.put(key, request);
         boolean isCreatedAgain = !written.replayed() && !createdKeys.add(key);
         verify(
-                ((earlier == null || earlier.equals(attempt.request)) && !isCreatedAgain) || monitor.isDiscarded(key),
+                ((earlier == null || earlier.equals(request)) && !isCreatedAgain) || monitor.isDiscarded(key),
                 "key-acknowledged-twice",
                 "key=%s was created twice, or for two different requests",
                 key);
@@ -145,11 +156,12 @@ public final class WriteHistory {
     /** A payout that is known only from its receipt is replayed by any request for the same payment. */
     private static boolean matchesReconstructedPayment(Attempt attempt, PayoutEvidence evidence) {
         return evidence.getForcedLedgerEpoch() != 0
-                && PaymentHash.compute(attempt.request).equals(evidence.getPaymentHash());
+                && PaymentHash.compute(attempt.getWrittenRequest(evidence)).equals(evidence.getPaymentHash());
     }
 
     private static boolean matchesEvidence(Attempt attempt, PayoutEvidence evidence) {
-        return RequestHash.compute(attempt.request.toByteString()).equals(evidence.getRequestHash())
+        return RequestHash.compute(attempt.getWrittenRequest(evidence).toByteString())
+                        .equals(evidence.getRequestHash())
                 && attempt.request.getAccountId().equals(evidence.getAccountId())
                 && attempt.request.getAmountMinor() == evidence.getAmountMinor();
     }

@@ -15,6 +15,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -223,7 +224,8 @@ class LostOrdersTest extends ForcedScenario {
         writeInPayRun(original, "run");
         cancelPayout(original);
         beforeBackup.run();
-        cluster.runFor(1_000);
+        // A backup has only the rows that its node has written.
+        cluster.runFor(1_000 + cluster.getTopology().getSetting(Setting.STATE_WRITE_INTERVAL_MS));
         ShardBackup backup = ShardBackup.create(westReplica);
         String key = isReissue ? Reissues.deriveKey(original.getIdempotencyKey()) : "replacement";
         PayoutRequest replacement = original.toBuilder()

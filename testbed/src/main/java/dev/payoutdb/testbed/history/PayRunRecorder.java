@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +80,12 @@ public final class PayRunRecorder implements AutoCloseable {
         return callApi("/v1/payout-batches", batch).findValues("error");
     }
 
+    /** Equal wages to one destination would be refused as repeated. */
+    private static String createAccountNumber(String key) {
+        return Long.toString(
+                Hashing.farmHashFingerprint64().hashUnencodedChars(key).asLong() >>> 10);
+    }
+
     private static Map<String, Object> createRequest(String payRunId, String key) {
         return Map.of(
                 "idempotency_key",
@@ -92,7 +99,13 @@ public final class PayRunRecorder implements AutoCloseable {
                 "currency",
                 "USD",
                 "destination",
-                Map.of("routing_number", "011000015", "account_number", "987654321", "holder_name", "Pat Example"));
+                Map.of(
+                        "routing_number",
+                        "011000015",
+                        "account_number",
+                        createAccountNumber(key),
+                        "holder_name",
+                        "Pat Example"));
     }
 
     private void readFeed() {

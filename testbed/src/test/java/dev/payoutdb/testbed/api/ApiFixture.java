@@ -76,6 +76,18 @@ final class ApiFixture implements AutoCloseable {
                 .toList();
     }
 
+    /** As {@link #createPayroll}, in the pay run {@code payRunId}, and with a destination of its own for each account. */
+    static List<ObjectNode> createPayRun(String payRunId, int payoutCount) {
+        List<ObjectNode> payouts = createPayroll(payRunId, payoutCount);
+        for (int index = 0; index < payoutCount; index++) {
+            payouts.get(index)
+                    .put("pay_run_id", payRunId)
+                    .withObjectProperty("destination")
+                    .put("account_number", "%d%05d".formatted(Integer.toUnsignedLong(payRunId.hashCode()), index));
+        }
+        return payouts;
+    }
+
     static List<String> getKeys(List<? extends JsonNode> payouts) {
         return payouts.stream()
                 .map(payout -> payout.get("idempotency_key").asText())

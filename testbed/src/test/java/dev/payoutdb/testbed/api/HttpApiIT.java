@@ -75,6 +75,14 @@ class HttpApiIT {
 
     @Nested
     @Order(3)
+    class PayFiles extends PayFileCases {
+        PayFiles() {
+            super(api);
+        }
+    }
+
+    @Nested
+    @Order(3)
     class Receipts extends ReceiptCases {
         Receipts() {
             super(api);

@@ -224,8 +224,7 @@ abstract class OperatorCases {
     @Test
     void failsOverListsTheGapAndKeepsCursorsValid() {
         api.cluster.stallReplication(ReplicationScope.ofShard(0));
-        List<ObjectNode> payouts = createPayroll("gap", 60);
-        payouts.forEach(payout -> payout.put("pay_run_id", "gap"));
+        List<ObjectNode> payouts = ApiFixture.createPayRun("gap", 60);
         api.submit(payouts);
         List<String> gapKeys = getKeys(api.awaitState(payouts, "paid").stream()
                 .filter(payout -> payout.at("/commit/shard").asInt() == 0)

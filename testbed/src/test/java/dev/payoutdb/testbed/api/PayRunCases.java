@@ -26,7 +26,7 @@ abstract class PayRunCases {
 
     @Test
     void sumsARunAndKeepsTheFirstWritesLabels() {
-        List<ObjectNode> payouts = createRun("sum", 300);
+        List<ObjectNode> payouts = ApiFixture.createPayRun("sum", 300);
         api.submit(payouts);
         JsonNode run = awaitFullyPaid("sum");
         assertThat(run.at("/totals/0/count").asLong()).isEqualTo(300);
@@ -49,7 +49,7 @@ abstract class PayRunCases {
 
     @Test
     void cancelsUnsentPayoutsAndARunsLaterOnes() {
-        List<ObjectNode> payouts = createRun("wrong", 20);
+        List<ObjectNode> payouts = ApiFixture.createPayRun("wrong", 20);
         api.submit(payouts.subList(0, 2));
         api.awaitState(payouts.subList(0, 2), "paid");
         List<JsonNode> pauses = IntStream.range(0, ApiFixture.SHARD_COUNT)
@@ -106,7 +106,7 @@ abstract class PayRunCases {
 
     @Test
     void reissuesEachFailedPayoutOnce() {
-        List<ObjectNode> payouts = createRun("retry", 4);
+        List<ObjectNode> payouts = ApiFixture.createPayRun("retry", 4);
         List<JsonNode> uncertain = api.submitUncertain(payouts);
         client.post("/v1/payouts/retry-0/reissue", Map.of()).expectProblem(409, "precondition_failed");
         uncertain.forEach(payout -> resolvePayout(payout, "cancelled").expectStatus(200));
@@ -123,7 +123,7 @@ abstract class PayRunCases {
 
     @Test
     void writesOffADeclinedPayout() {
-        List<ObjectNode> payouts = createRun("cheque", 1);
+        List<ObjectNode> payouts = ApiFixture.createPayRun("cheque", 1);
         resolvePayout(api.submitUncertain(payouts).getFirst(), "declined").expectStatus(200);
         client.post("/v1/payouts/cheque-0/reissue", Map.of()).expectProblem(409, "precondition_failed");
         Map<String, Object> request = Map.of("reason", "Paid by cheque", "idempotency_keys", getKeys(payouts));
@@ -197,7 +197,7 @@ abstract class PayRunCases {
         String start = client.getJson("/v1/payout-changes?start=now")
                 .get("next_cursor")
                 .asText();
-        List<ObjectNode> payouts = createRun("feed", 15);
+        List<ObjectNode> payouts = ApiFixture.createPayRun("feed", 15);
         api.submit(payouts);
         awaitFullyPaid("feed");
         for (int limit : List.of(1, 3, 100)) {
@@ -216,12 +216,6 @@ abstract class PayRunCases {
             assertThat(getKeys(changes)).containsExactlyInAnyOrderElementsOf(getKeys(payouts));
         }
         client.get("/v1/payout-changes?shard=0&cursor=" + start).expectProblem(400, "invalid_request");
-    }
-
-    private static List<ObjectNode> createRun(String payRunId, int payoutCount) {
-        return ApiFixture.createPayroll(payRunId, payoutCount).stream()
-                .map(payout -> payout.put("pay_run_id", payRunId))
-                .toList();
     }
 
     private JsonNode awaitFullyPaid(String payRunId) {

@@ -27,6 +27,7 @@ import dev.payoutdb.server.node.state.ledger.SalvageTable;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.migration.StateMigration;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
+import dev.payoutdb.server.node.state.payrun.HomeTable;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
 import dev.payoutdb.server.node.state.store.ChangeIndex;
@@ -345,6 +346,10 @@ public final class ShardState implements StateView {
 
     public SalvageTable getSalvage() {
         return tables.salvage;
+    }
+
+    public HomeTable getHomeTable() {
+        return tables.home;
     }
 
     public ManifestTable getManifests() {

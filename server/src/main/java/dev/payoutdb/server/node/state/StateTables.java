@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.state.ledger.SalvageTable;
+import dev.payoutdb.server.node.state.payrun.HomeTable;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
 import dev.payoutdb.server.node.state.store.Account;
@@ -56,6 +57,7 @@ public final class StateTables {
     public final HistoryIndexes historyIndexes;
     public final PayRunTable payRuns;
     public final ManifestTable manifests;
+    public final HomeTable home;
     public final TotalSet owedTotals;
     public final SalvageTable salvage;
     public final PositionTable<StoredBatch> batches;
@@ -140,6 +142,8 @@ public final class StateTables {
         salvage = new SalvageTable(store);
         tables.addAll(salvage.getTables());
         tables.addAll(historyIndexes.getTables());
+        home = new HomeTable(store);
+        tables.add(home);
         tables.addAll(manifests.getTables());
         tables.addAll(payRuns.getTables());
     }

@@ -251,6 +251,7 @@ public final class PayoutAppender implements StateListener {
                                                 ? selectPayRun(submission)
                                                 : selectRebuiltPayRun(submission))
                                 .setSubmittedBy(submission.submittedBy())
+                                .setSplit(submission.split())
                                 .setSubmissionId(submissionId)
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
                 body);

@@ -18,10 +18,13 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutWrite;
+import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.WriteAdmission;
 import dev.payoutdb.core.proto.WriteReply;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.proto.WriteResult.Outcome;
@@ -33,6 +36,7 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +65,7 @@ public final class WriteHandler {
     private final ShardState state;
     private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
     private final Map<Integer, Long> appendedClaimFences = new HashMap<>();
+    private final Set<String> appendedCancellations = new HashSet<>();
     private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
     private long requestCount;
     private long openRequestBytes;
@@ -176,7 +181,8 @@ public final class WriteHandler {
         long claimEpoch =
                 write.hasDelegatedClaim() ? claimOwnKey(request, write.getDelegatedClaim()) : write.getClaimEpoch();
         boolean followsStaleWrite = staleWritesByAccount.containsKey(request.getAccountId());
-        PayoutSubmission submission = new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy());
+        PayoutSubmission submission =
+                new PayoutSubmission(request, write.getPayRunId(), write.getSubmittedBy(), write.getSplit());
         if (write.getCheckReplacement() && followsStaleWrite) {
             boolean isDeferred = !staysValidAfter(submission, staleWritesByAccount.get(request.getAccountId()));
             staleWritesByAccount.put(request.getAccountId(), request);
@@ -217,6 +223,10 @@ public final class WriteHandler {
             staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }
+        if (write.hasAdmission() && !applyAdmission(write)) {
+            return recordRejection(
+                    writeId, createResult(Outcome.STALE_ADMISSION).build());
+        }
         Optional<String> replacementRefusal = appender.findReplacementRefusal(submission);
         if (replacementRefusal.isPresent()) {
             return recordRejection(
@@ -232,6 +242,25 @@ public final class WriteHandler {
         }
         long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0);
         return () -> acknowledgePayout(key, position);
+    }
+
+    /** Returns false if the home shard may have lost the admission. Appends the run's cancellation if this shard has missed it. */
+    private boolean applyAdmission(PayoutWrite write) {
+        WriteAdmission admission = write.getAdmission();
+        if (admission.getEpoch() < getMinimumClaimEpoch(admission.getHomeShard())) {
+            return false;
+        }
+        if (admission.hasCancelledBy() && !appendedCancellations.contains(write.getPayRunId())) {
+            StoredPayRun run = state.getPayRuns().findPayRun(write.getPayRunId());
+            if (run == null || !run.hasCancelledBy()) {
+                appendedCancellations.add(write.getPayRunId());
+                commitLog.append(LogRecord.newBuilder()
+                        .setOperatorAction(OperatorAction.newBuilder()
+                                .setAttribution(admission.getCancelledBy())
+                                .setCancelPayRunId(write.getPayRunId())));
+            }
+        }
+        return true;
     }
 
     /** Returns whether {@code replacement} is valid now, and none of {@code earlierWrites} replaces the same payout. */
@@ -314,7 +343,7 @@ public final class WriteHandler {
         return WriteResult.newBuilder().setOutcome(outcome);
     }
 
-    /** Refuses, from now on, payouts whose claim a forced failover of another shard may have lost. */
+    /** Refuses, from now on, payouts whose claim or admission a forced failover of another shard may have lost. */
     public void fenceClaims(ClaimFence fence) {
         if (fence.getMinimumEpoch() > getMinimumClaimEpoch(fence.getClaimShard())) {
             appendedClaimFences.put(fence.getClaimShard(), fence.getMinimumEpoch());

@@ -27,6 +27,7 @@ import dev.payoutdb.server.router.api.operator.IncidentPayRunEndpoint;
 import dev.payoutdb.server.router.api.operator.LedgerEndpoints;
 import dev.payoutdb.server.router.api.operator.ListEndpoints;
 import dev.payoutdb.server.router.api.operator.ManifestEndpoints;
+import dev.payoutdb.server.router.api.operator.PayFileEndpoints;
 import dev.payoutdb.server.router.api.operator.PayRunEndpoints;
 import dev.payoutdb.server.router.api.operator.ReceiptEndpoints;
 import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
@@ -73,6 +74,7 @@ final class Routes {
         table.addCancellationRoutes(new CancellationEndpoints(client, router));
         table.addReissueRoutes(new ReissueEndpoints(client, router));
         table.addPayRunRoutes(new PayRunEndpoints(client));
+        table.addPayFileRoutes(new PayFileEndpoints(client));
         table.addManifestRoutes(new ManifestEndpoints(client));
         table.addGet(
                 "/v1/payout-changes",
@@ -109,7 +111,7 @@ final class Routes {
     private void addClientRoutes(ClientEndpoints endpoints) {
         addGet("/v1/payouts/{idempotency_key}", CLIENT_READ, endpoints::getPayout, STALENESS, "account_id");
         addGet("/v1/accounts/{account_id}", CLIENT_READ, endpoints::getAccount, STALENESS);
-        addPost("/v1/payouts", CLIENT_WRITE, endpoints::createPayout);
+        addPost("/v1/payouts", CLIENT_WRITE, endpoints::createPayout, "allow_repeated_wages");
         addPost("/v1/payout-batches", CLIENT_WRITE, endpoints::createPayoutBatch);
         addPost("/v1/payout-lookups", CLIENT_READ, endpoints::lookUpPayouts, STALENESS);
         addPost("/v1/account-key-lookups", CLIENT_READ, endpoints::lookUpAccountKeys, STALENESS, LIMIT);
@@ -262,6 +264,13 @@ final class Routes {
         addGet("/v1/pay-runs/{pay_run_id}", CLIENT_READ, endpoints::getPayRun, PARTIAL);
         addPost("/v1/pay-runs/{pay_run_id}/cancel", CLIENT_WRITE, endpoints::cancelPayRun, "allow_unknown");
         addPost("/v1/pay-runs/{pay_run_id}/close", CLIENT_WRITE, endpoints::closePayRun);
+    }
+
+    private void addPayFileRoutes(PayFileEndpoints endpoints) {
+        addPost("/v1/pay-files", CLIENT_WRITE, endpoints::createFile);
+        addPost("/v1/pay-files/{pay_file_id}/rows", CLIENT_WRITE, endpoints::addRows);
+        addPost("/v1/pay-files/{pay_file_id}/seal", CLIENT_WRITE, endpoints::sealFile);
+        addGet("/v1/pay-files/{pay_file_id}/findings", CLIENT_READ, endpoints::listFindings, CURSOR, LIMIT);
     }
 
     private void addManifestRoutes(ManifestEndpoints endpoints) {

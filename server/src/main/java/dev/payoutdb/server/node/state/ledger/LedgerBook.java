@@ -226,6 +226,15 @@ public final class LedgerBook {
                 .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.clearAwaitsResume());
     }
 
+    /** Returns the newest epoch that may follow lost records, or 0. */
+    public long getDataLossEpoch() {
+        return ledgers.descendingMap().values().stream()
+                .filter(Ledger::isForced)
+                .mapToLong(Ledger::getEpoch)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Returns the newest epoch that started without a seal quorum, or 0. */
     public long getForcedEpoch() {
         return ledgers.descendingMap().values().stream()

@@ -69,7 +69,7 @@ public final class ManifestTable {
     }
 
     /** Sums of these hashes are stored, so the function must never change. */
-    static long hashKey(String idempotencyKey) {
+    public static long hashKey(String idempotencyKey) {
         return Hashing.farmHashFingerprint64()
                 .hashBytes(idempotencyKey.getBytes(StandardCharsets.UTF_8))
                 .asLong();

@@ -219,6 +219,11 @@ public final class PayRunTable {
         return runs.find(payRunId);
     }
 
+    /** Returns the next IDs in the order of their bytes, and none only at the end. */
+    public List<String> scanPayRunIds(String afterPayRunId, int limit) {
+        return runs.scanKeys("", afterPayRunId, limit);
+    }
+
     /** Returns the run's next payouts by commit position: at most {@code limit}, and none only at the end. */
     public List<IndexEntry> scanPayouts(String payRunId, long afterPosition, int limit) {
         StoredPayRun run = runs.find(payRunId);

@@ -32,6 +32,7 @@ public final class StateLayout {
     public static final char CREATION_TIME_PREFIX = 't';
     public static final char SALVAGE_PREFIX = 'S';
     public static final char SALVAGE_INDEX_PREFIX = 'R';
+    public static final char HOME_PREFIX = 'A';
 
     private static final int PAGE_BYTES = 1 << 20;
 

@@ -142,6 +142,7 @@ public final class RecordApplier {
             case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
             case PAY_RUN_ADOPTION -> cancellations.applyAdoption(record.getPayRunAdoption(), stamp);
             case PAY_RUN_CLOSURE -> state.getPayRuns().applyClosure(record.getPayRunClosure());
+            case HOME_UPDATE -> state.getHomeTable().applyUpdate(record.getHomeUpdate());
             case MANIFEST_UPDATE -> state.getManifests().applyUpdate(record.getManifestUpdate());
             case KIND_NOT_SET ->
                 throw new IllegalStateException(

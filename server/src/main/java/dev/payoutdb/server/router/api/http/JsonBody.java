@@ -11,6 +11,10 @@ import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the JSON bodies of the client endpoints as streams. */
 public final class JsonBody {
@@ -30,6 +34,12 @@ public final class JsonBody {
         T read(JsonParser parser) throws IOException, InvalidPayoutException;
     }
 
+    /** Consumes the scalar that the parser is on, or throws a {@link Problem}. */
+    @FunctionalInterface
+    public interface FieldReader {
+        void read(JsonParser parser) throws IOException;
+    }
+
     /** Reads a body that is one value. */
     public static <T> T readValue(byte[] body, ValueReader<T> reader) throws IOException, InvalidPayoutException {
         try (JsonParser parser = FACTORY.createParser(body)) {
@@ -44,20 +54,47 @@ public final class JsonBody {
     public static <T> void readArray(
             Exchange exchange, byte[] body, String field, ValueReader<T> reader, Continuation<List<T>> continuation)
             throws IOException, InvalidPayoutException {
+        readArray(exchange, body, field, reader, Map.of(), continuation);
+    }
+
+    /** As above, for a body that may also have each of {@code otherFields} once, before or after the array. */
+    public static <T> void readArray(
+            Exchange exchange,
+            byte[] body,
+            String field,
+            ValueReader<T> reader,
+            Map<String, FieldReader> otherFields,
+            Continuation<List<T>> continuation)
+            throws IOException, InvalidPayoutException {
         JsonParser parser = FACTORY.createParser(body);
+        Map<String, FieldReader> unreadFields = new TreeMap<>(otherFields);
         if (parser.nextToken() != JsonToken.START_OBJECT
-                || !field.equals(parser.nextFieldName())
+                || !field.equals(readOtherFields(parser, unreadFields))
                 || parser.nextToken() != JsonToken.START_ARRAY) {
-            throw createShapeProblem(field);
+            throw createShapeProblem(field, otherFields);
         }
         readSlice(exchange, parser, reader, new ArrayList<T>(), items -> {
-            if (parser.nextToken() != JsonToken.END_OBJECT) {
-                throw createShapeProblem(field);
+            if (readOtherFields(parser, unreadFields) != null) {
+                throw createShapeProblem(field, otherFields);
             }
             requireEnd(parser);
             parser.close();
             continuation.accept(items);
         });
+    }
+
+    /** Reads the next fields that are among {@code unreadFields}, and returns the name that follows, or null at the object's end. */
+    private static @Nullable String readOtherFields(JsonParser parser, Map<String, FieldReader> unreadFields)
+            throws IOException {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            FieldReader reader = unreadFields.remove(name);
+            if (reader == null) {
+                return name;
+            }
+            parser.nextToken();
+            reader.read(parser);
+        }
+        return null;
     }
 
     private static <T> void readSlice(
@@ -87,8 +124,13 @@ public final class JsonBody {
         }
     }
 
-    private static Problem createShapeProblem(String field) {
-        return Problem.createInvalidField(field, "must be an array, and the only field of the body");
+    private static Problem createShapeProblem(String field, Map<String, FieldReader> otherFields) {
+        return Problem.createInvalidField(
+                field,
+                "must be an array, and the only field of the body"
+                        + (otherFields.isEmpty()
+                                ? ""
+                                : " beside " + String.join(" and ", new TreeSet<>(otherFields.keySet()))));
     }
 
     static Problem createSyntaxProblem(IOException error) {

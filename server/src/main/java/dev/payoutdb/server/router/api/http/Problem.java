@@ -6,10 +6,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.proto.Blocker;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.server.router.PayFileTexts;
 import dev.payoutdb.server.router.RouterError;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An error reply, as RFC 9457 problem details. Throwing it while a request is handled sends it. It has no stack trace,
@@ -21,6 +24,7 @@ public final class Problem extends RuntimeException {
     private String field = "";
     private String ledgerId = "";
     private Blocker blocker = Blocker.NO_BLOCKER;
+    private @Nullable StoredPayFile payFile;
     private boolean outcomeUnknown;
     private long retryAfterMs;
     private List<Integer> unavailableShards = List.of();
@@ -49,6 +53,7 @@ public final class Problem extends RuntimeException {
         problem.field = error.field();
         problem.ledgerId = error.ledgerId();
         problem.blocker = error.blocker();
+        problem.payFile = error.payFile();
         problem.outcomeUnknown = error.outcomeUnknown();
         problem.retryAfterMs = error.retryAfterMs();
         return problem;
@@ -89,6 +94,18 @@ public final class Problem extends RuntimeException {
     @CanIgnoreReturnValue
     public Problem setBlocker(Blocker newBlocker) {
         blocker = newBlocker;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Problem setField(String name) {
+        field = name;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Problem setPayFile(StoredPayFile refusedFile) {
+        payFile = refusedFile;
         return this;
     }
 
@@ -135,6 +152,13 @@ public final class Problem extends RuntimeException {
         }
         if (!lostWitnesses.isEmpty()) {
             JsonValues.writeStrings(json, "lost_witnesses", lostWitnesses);
+        }
+        if (payFile != null) {
+            json.writeStringField("pay_file_id", PayFileTexts.formatFileId(payFile.getId()));
+            json.writeNumberField("finding_count", payFile.getFindingCount());
+            if (!payFile.getConfirmation().isEmpty()) {
+                json.writeStringField("confirmation", payFile.getConfirmation());
+            }
         }
         if (!unavailableShards.isEmpty()) {
             JsonValues.writeArray(json, "unavailable_shards", unavailableShards, (_, shard) -> json.writeNumber(shard));

@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
- * Counts the keys of a run's manifest that have no payout in the run. A key is on its claim shard and its payout on its
+ * Counts the keys of a run's manifest that have no payout in the run. A key is on the home shard or its claim shard, and its payout on its
  * account's, so no shard can count them. Sums of key hashes decide the usual cases, and the others read the run's keys.
  */
 final class ManifestCoverage {
@@ -26,7 +27,11 @@ final class ManifestCoverage {
     private static final int MAX_CACHED_COUNTS = 1_000;
 
     /** {@code missingCount} is a lower bound unless {@code isExact}. */
-    record Count(long missingCount, boolean isExact) {}
+    record Count(long missingCount, boolean isExact) {
+        Count combineWith(Count other) {
+            return new Count(Math.max(missingCount, other.missingCount), isExact && other.isExact);
+        }
+    }
 
     /** The sums over all shards, which identify the manifest's keys and the run's keys. */
     record Sums(
@@ -37,15 +42,34 @@ final class ManifestCoverage {
             long replacementCount,
             long originalHashSum,
             long replacementHashSum) {
-        static Sums create(Collection<PayRunReply> replies) {
-            return new Sums(
+        /** Sums the keys that {@code registerKeys}, or a release before 0.7.0, has recorded on their claim shards. */
+        static Sums createRegistered(Collection<PayRunReply> replies) {
+            return create(
+                    replies,
                     sumReplies(replies, reply -> reply.getManifest().getKeyCount()),
                     sumReplies(replies, reply -> reply.getManifest().getKeyHashSum()),
                     replies.stream()
                             .flatMap(reply -> reply.getManifest().getKeySetsList().stream())
                             .mapToLong(ManifestKeySet::getKeyCount)
                             .max()
-                            .orElse(0),
+                            .orElse(0));
+        }
+
+        /** Sums the keys of the run's declared files, which are on the home shard. */
+        static Sums createDeclared(Collection<PayRunReply> replies) {
+            return create(
+                    replies,
+                    sumReplies(replies, reply -> reply.getFiles().getDeclaredKeyCount()),
+                    sumReplies(replies, reply -> reply.getFiles().getDeclaredKeyHashSum()),
+                    0);
+        }
+
+        private static Sums create(
+                Collection<PayRunReply> replies, long keyCount, long keyHashSum, long largestFileKeyCount) {
+            return new Sums(
+                    keyCount,
+                    keyHashSum,
+                    largestFileKeyCount,
                     sumRuns(replies, StoredPayRun::getPayoutCount),
                     sumRuns(replies, StoredPayRun::getReplacementCount),
                     sumRuns(replies, StoredPayRun::getOriginalKeyHashSum),
@@ -80,17 +104,54 @@ final class ManifestCoverage {
     private final Cache<Sums, Count> countsBySums =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_COUNTS).build();
 
+    /** Returns the count as far as the sums decide it. */
+    static Count estimateCount(Collection<PayRunReply> replies) {
+        return Sums.createRegistered(replies)
+                .estimateCount()
+                .combineWith(Sums.createDeclared(replies).estimateCount());
+    }
+
     /** Returns the exact count, unless the sums already prove that a key is missing. {@code replies} must be of every shard. */
     Future<Count> countMissingKeys(
             Map<Integer, PayRunReply> replies,
             ShardMap shardMap,
-            BiFunction<Integer, PayRunRequest.Builder, Future<PayRunReply>> sender) {
-        Sums sums = Sums.create(replies.values());
+            BiFunction<Integer, PayRunRequest.Builder, Future<PayRunReply>> sender,
+            Function<List<String>, Future<Long>> declaredKeyCounter) {
+        KeyScan registeredScan = new KeyScan(
+                sender,
+                keys -> countKeys(
+                        keys,
+                        shardMap::getClaimShard,
+                        (shard, part) -> sender.apply(
+                                        shard,
+                                        PayRunRequest.newBuilder()
+                                                .setCountManifestKeys(PayRunRequest.Keys.newBuilder()
+                                                        .addAllIdempotencyKeys(part)))
+                                .map(PayRunReply::getKeyCount)));
+        KeyScan declaredScan =
+                new KeyScan(sender, keys -> countKeys(keys, _ -> 0, (_, part) -> declaredKeyCounter.apply(part)));
+        return countMissingKeys(replies, Sums.createRegistered(replies.values()), registeredScan)
+                .compose(registered -> countMissingKeys(replies, Sums.createDeclared(replies.values()), declaredScan)
+                        .map(registered::combineWith));
+    }
+
+    /** Adds up what {@code counter} returns for each part of each group of {@code keys}. */
+    private static Future<Long> countKeys(
+            List<String> keys,
+            Function<String, Integer> classifier,
+            BiFunction<Integer, List<String>, Future<Long>> counter) {
+        return sumCounts(keys.stream().collect(Collectors.groupingBy(classifier)).entrySet().stream()
+                .flatMap(group -> Lists.partition(group.getValue(), MAX_KEYS_PER_REQUEST).stream()
+                        .map(part -> counter.apply(group.getKey(), part)))
+                .toList());
+    }
+
+    private Future<Count> countMissingKeys(Map<Integer, PayRunReply> replies, Sums sums, KeyScan scan) {
         Count known = Optional.ofNullable(countsBySums.getIfPresent(sums)).orElseGet(sums::estimateCount);
         if (known.isExact() || known.missingCount() > 0) {
             return Future.succeededFuture(known);
         }
-        KeyScan scan = new KeyScan(shardMap, sender);
+
         return sumCounts(replies.entrySet().stream()
                         .map(reply -> scan.countCoveredKeys(
                                 reply.getKey(), 0, reply.getValue().getPayRun().getPayoutCount()))
@@ -104,7 +165,9 @@ final class ManifestCoverage {
                 .map(_ -> counts.stream().mapToLong(Future::result).sum());
     }
 
-    private record KeyScan(ShardMap shardMap, BiFunction<Integer, PayRunRequest.Builder, Future<PayRunReply>> sender) {
+    private record KeyScan(
+            BiFunction<Integer, PayRunRequest.Builder, Future<PayRunReply>> sender,
+            Function<List<String>, Future<Long>> keyCounter) {
         /** Counts how many of the shard's next {@code remainingCount} payouts have a key of the manifest. */
         Future<Long> countCoveredKeys(int shard, long afterPosition, long remainingCount) {
             if (remainingCount == 0) {
@@ -116,23 +179,12 @@ final class ManifestCoverage {
                                 .subList(0, (int) Math.min(remainingCount, page.getIdempotencyKeysCount()));
                         return keys.isEmpty()
                                 ? Future.succeededFuture(0L)
-                                : countManifestKeys(keys)
+                                : keyCounter
+                                        .apply(keys)
                                         .compose(pageCount -> countCoveredKeys(
                                                         shard, page.getLastPosition(), remainingCount - keys.size())
                                                 .map(laterCount -> pageCount + laterCount));
                     });
-        }
-
-        private Future<Long> countManifestKeys(List<String> keys) {
-            return sumCounts(keys.stream().collect(Collectors.groupingBy(shardMap::getClaimShard)).entrySet().stream()
-                    .flatMap(group -> Lists.partition(group.getValue(), MAX_KEYS_PER_REQUEST).stream()
-                            .map(part -> sender.apply(
-                                            group.getKey(),
-                                            PayRunRequest.newBuilder()
-                                                    .setCountManifestKeys(PayRunRequest.Keys.newBuilder()
-                                                            .addAllIdempotencyKeys(part)))
-                                    .map(PayRunReply::getKeyCount)))
-                    .toList());
         }
     }
 }

@@ -150,6 +150,16 @@ final class OperatorRequest {
         return object.path(field).booleanValue();
     }
 
+    /** Returns whether the field is absent or an array without items. */
+    boolean isEmptyArray(String field) {
+        return !hasField(field)
+                || (object.get(field).isArray() && object.get(field).isEmpty());
+    }
+
+    OperatorRequest getObject(String field, List<String> knownFields) {
+        return new OperatorRequest(object.path(field), knownFields);
+    }
+
     List<OperatorRequest> getObjects(String field, List<String> knownFields) {
         JsonNode array = object.path(field);
         if (!array.isArray() || array.isEmpty() || array.size() > ApiLimits.MAX_ITEM_COUNT) {

@@ -4,10 +4,13 @@ import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.server.router.api.http.Exchange;
 import io.vertx.core.Future;
+import java.util.List;
 
 /** Sends the requests about the pay run that an exchange's path names. */
 final class PayRunCalls {
@@ -29,6 +32,16 @@ final class PayRunCalls {
     /** Returns the shard that has the key sets of the run's manifest. */
     int getManifestShard() {
         return client.getTopology().getShardMap().getClaimShard(payRunId);
+    }
+
+    Future<Long> countDeclaredKeys(List<String> keys) {
+        return PayFileEndpoints.sendRequest(
+                        client,
+                        PayFileRequest.newBuilder()
+                                .setCountKeys(PayFileRequest.RunKeys.newBuilder()
+                                        .setPayRunId(payRunId)
+                                        .addAllIdempotencyKeys(keys)))
+                .map(PayFileReply::getKeyCount);
     }
 
     Future<PayRunReply> readTotals(int shard) {

@@ -106,7 +106,10 @@ public final class PayRunEndpoints {
     private void replyWithCoverage(Exchange exchange, PayRunCalls calls, PayRunView view, boolean allowsEstimate) {
         exchange.continueAfter(
                 coverage.countMissingKeys(
-                                view.shards().replies(), client.getTopology().getShardMap(), calls::sendRequest)
+                                view.shards().replies(),
+                                client.getTopology().getShardMap(),
+                                calls::sendRequest,
+                                calls::countDeclaredKeys)
                         .recover(error ->
                                 allowsEstimate ? Future.succeededFuture(view.coverage()) : Future.failedFuture(error)),
                 count -> exchange.replyObject(new PayRunView(view.payRunId(), view.shards(), count)::writeFields));

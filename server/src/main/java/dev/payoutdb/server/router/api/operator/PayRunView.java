@@ -4,15 +4,18 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Totals;
+import dev.payoutdb.core.proto.PayPeriod;
 import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -21,14 +24,15 @@ import java.util.stream.Stream;
 /** A pay run, summed over the shards that answered. */
 record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCoverage.Count coverage) {
     PayRunView(String payRunId, ShardReplies<PayRunReply> shards) {
-        this(
-                payRunId,
-                shards,
-                ManifestCoverage.Sums.create(shards.replies().values()).estimateCount());
+        this(payRunId, shards, ManifestCoverage.estimateCount(shards.replies().values()));
     }
 
     static boolean isKnown(PayRunReply reply) {
-        return reply.hasPayRun() || reply.getManifest().getVersion() > 0;
+        return reply.hasPayRun() || hasManifest(reply);
+    }
+
+    private static boolean hasManifest(PayRunReply reply) {
+        return reply.getManifest().getVersion() > 0 || reply.getFiles().getDeclaredKeyCount() > 0;
     }
 
     static Problem createNotFound() {
@@ -61,8 +65,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
     }
 
     private boolean lacksManifest() {
-        return shards.replies().values().stream()
-                .allMatch(reply -> reply.getManifest().getVersion() == 0);
+        return shards.replies().values().stream().noneMatch(PayRunView::hasManifest);
     }
 
     private boolean awaitsLostOrders() {
@@ -104,6 +107,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                         && owedTotals.isEmpty()
                         && streamParts().allMatch(PayoutOutcomes::areAllRowsPaid)
                         && withdrawnCount + conflictCount + missingCount == 0);
+        writeFileFields(json);
         json.writeNumberField("payout_count", payoutCount);
         json.writeNumberField("replacement_count", replacementCount);
         json.writeNumberField("replaced_elsewhere_count", movedCount);
@@ -118,9 +122,10 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                 json,
                 "manifest_key_count",
                 isComplete,
-                shards.replies().values().stream()
-                        .mapToLong(reply -> reply.getManifest().getKeyCount())
-                        .sum());
+                Math.max(
+                        ManifestCoverage.Sums.createRegistered(shards.replies().values())
+                                .keyCount(),
+                        getFiles().getDeclaredKeyCount()));
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
         JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
         JsonValues.writeAttribution(
@@ -143,6 +148,28 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
             json.writeEndObject();
         });
         shards.writeUnavailableShards(json);
+    }
+
+    private StoredRunFiles getFiles() {
+        return shards.replies().values().stream()
+                .filter(PayRunReply::hasFiles)
+                .findFirst()
+                .orElseGet(PayRunReply::getDefaultInstance)
+                .getFiles();
+    }
+
+    private void writeFileFields(JsonGenerator json) throws IOException {
+        StoredRunFiles files = getFiles();
+        PayPeriod period = files.getPeriod();
+        json.writeStringField("control_total", files.getIsControlled() ? "verified" : "none");
+        JsonValues.writeOptionalObject(json, "period", files.hasPeriod(), _ -> {
+            json.writeStringField(
+                    "start", LocalDate.ofEpochDay(period.getStartDay()).toString());
+            json.writeStringField(
+                    "end", LocalDate.ofEpochDay(period.getEndDay()).toString());
+        });
+        json.writeStringField("run_type", files.hasPeriod() ? JsonValues.getLabel(period.getRunType()) : null);
+        JsonValues.writeStrings(json, "corrects", files.getCorrectsList());
     }
 
     private Stream<StoredPayRun> streamParts() {

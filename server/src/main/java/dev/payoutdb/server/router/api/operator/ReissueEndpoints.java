@@ -238,7 +238,7 @@ public final class ReissueEndpoints {
         if (submissions.isEmpty()) {
             callback.accept(new BatchResponse<>(List.of(), exchange.getToken(), ""));
         } else {
-            router.submitPayouts(submissions, exchange.getToken(), callback);
+            router.submitPayouts(submissions, false, exchange.getToken(), callback);
         }
     }
 

@@ -33,11 +33,13 @@ import dev.payoutdb.server.router.api.http.Query;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Writes and reads of payouts and accounts. These are the hot paths. */
 public final class ClientEndpoints {
+    private static final String ALLOW_REPEATED_WAGES = "allow_repeated_wages";
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
 
     private final Environment environment;
@@ -60,20 +62,25 @@ public final class ClientEndpoints {
             throw Problem.createInvalidField("idempotency_key", "is in more than one Idempotency-Key header");
         }
         String headerKey = keyHeaders.isEmpty() ? null : Query.decodeUtf8("idempotency_key", keyHeaders.getFirst());
+        boolean allowsRepeatedWages = exchange.getQuery().getBoolean(ALLOW_REPEATED_WAGES);
         BodyReader.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, body -> {
             PayoutSubmission request = JsonBody.readValue(
                     body,
                     parser -> PayoutJson.readSubmission(
                             parser, headerKey, exchange.getCredential().name()));
-            router.submitPayouts(List.of(request), exchange.getToken(), exchange.createCallback(response -> {
-                exchange.setToken(response.token());
-                WrittenPayout written = Item.from(response.results().getFirst()).getOrThrow();
-                exchange.reply(written.replayed() ? 200 : 201, json -> payoutWriter.writeWritten(json, written));
-            }));
+            router.submitPayouts(
+                    List.of(request), allowsRepeatedWages, exchange.getToken(), exchange.createCallback(response -> {
+                        exchange.setToken(response.token());
+                        WrittenPayout written =
+                                Item.from(response.results().getFirst()).getOrThrow();
+                        exchange.reply(
+                                written.replayed() ? 200 : 201, json -> payoutWriter.writeWritten(json, written));
+                    }));
         });
     }
 
     public void createPayoutBatch(Exchange exchange) {
+        boolean[] allowsRepeatedWages = {false};
         BodyReader.read(
                 exchange,
                 ApiLimits.MAX_BATCH_BODY_BYTES,
@@ -82,17 +89,26 @@ public final class ClientEndpoints {
                         body,
                         "payouts",
                         parser -> readPayoutItem(parser, exchange),
-                        items -> write(exchange, items)));
+                        Map.of(ALLOW_REPEATED_WAGES, parser -> allowsRepeatedWages[0] = readWaiver(parser)),
+                        items -> write(exchange, items, allowsRepeatedWages[0])));
     }
 
-    private void write(Exchange exchange, List<Item<PayoutSubmission>> items) {
+    private static boolean readWaiver(JsonParser parser) {
+        if (!parser.currentToken().isBoolean() && parser.currentToken() != JsonToken.VALUE_NULL) {
+            throw Problem.createInvalidField(ALLOW_REPEATED_WAGES, "must be true or false");
+        }
+        return parser.currentToken() == JsonToken.VALUE_TRUE;
+    }
+
+    private void write(Exchange exchange, List<Item<PayoutSubmission>> items, boolean allowsRepeatedWages) {
         if (items.isEmpty()) {
             throw Problem.createInvalidField("payouts", "must have at least 1 item");
         }
         ClientEndpoints.<PayoutSubmission, WrittenPayout>callBatch(
                 exchange,
                 items,
-                (requests, callback) -> router.submitPayouts(requests, exchange.getToken(), callback),
+                (requests, callback) ->
+                        router.submitPayouts(requests, allowsRepeatedWages, exchange.getToken(), callback),
                 results -> Item.replyResults(exchange, results, payoutWriter::writeWritten));
     }
 

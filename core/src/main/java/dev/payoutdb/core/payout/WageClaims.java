@@ -1,0 +1,75 @@
+package dev.payoutdb.core.payout;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Destination;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.WageClaim;
+import java.nio.charset.StandardCharsets;
+
+/** Reduces a request to the row that its employer's home shard compares. The hashes are stored, so their input must never change. */
+public final class WageClaims {
+    /** The employer of all payouts. */
+    public static final String DEFAULT_EMPLOYER = "default";
+
+    /** A file is stored and compared in pages of at most this many rows. */
+    public static final int PAGE_ROW_COUNT = 250;
+
+    private static final int DESTINATION_HASH_BYTES = 12;
+
+    private WageClaims() {}
+
+    public static WageClaim create(PayoutRequest request, String split) {
+        return WageClaim.newBuilder()
+                .setIdempotencyKey(request.getIdempotencyKey())
+                .setAccountId(request.getAccountId())
+                .setSplit(split)
+                .setAmountMinor(request.getAmountMinor())
+                .setCurrency(request.getCurrency())
+                .setDestinationHash(hashDestination(request.getDestination()))
+                .setSpellingHash(Hashing.farmHashFingerprint64()
+                        .hashString(KeySpelling.normalize(request.getIdempotencyKey()), StandardCharsets.UTF_8)
+                        .asLong())
+                .setReplaces(request.getReplaces())
+                .build();
+    }
+
+    /** An IBAN names its bank, so its routing number is left out. So are the leading zeros, which spreadsheets drop. */
+    private static ByteString hashDestination(Destination destination) {
+        String accountNumber = normalizeBankNumber(destination.getAccountNumber());
+        String routingNumber = DestinationRules.hasIbanPrefix(accountNumber)
+                ? ""
+                : normalizeBankNumber(destination.getRoutingNumber());
+        byte[] hash = Hashing.sha256()
+                .hashString(routingNumber + '\0' + accountNumber, StandardCharsets.UTF_8)
+                .asBytes();
+        return ByteString.copyFrom(hash, 0, DESTINATION_HASH_BYTES);
+    }
+
+    /** Returns {@code claim} with a stand-in for its destination, under which a payout that has lost its body is indexed. */
+    public static WageClaim locateByAccount(WageClaim claim) {
+        return claim.toBuilder()
+                .setDestinationHash(
+                        ByteString.copyFromUtf8("account without a known destination " + claim.getAccountId()))
+                .build();
+    }
+
+    private static String normalizeBankNumber(String number) {
+        return CharMatcher.is('0').trimLeadingFrom(PaymentHash.normalizeBankNumber(number));
+    }
+
+    /** Returns whether {@code row}, which has the key of {@code admitted}, requests the same payment. */
+    public static boolean matchesAdmitted(WageClaim row, WageClaim admitted) {
+        return row.getAccountId().equals(admitted.getAccountId())
+                && hasEqualAmount(row, admitted)
+                && row.getDestinationHash().equals(admitted.getDestinationHash())
+                && (row.getReplaces().equals(admitted.getReplaces())
+                        || (row.getReplaces().isEmpty() && admitted.getIsMatched()));
+    }
+
+    public static boolean hasEqualAmount(WageClaim first, WageClaim second) {
+        return first.getAmountMinor() == second.getAmountMinor()
+                && first.getCurrency().equals(second.getCurrency());
+    }
+}

@@ -1,0 +1,53 @@
+package dev.payoutdb.server.node.payfiles;
+
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PayPeriod;
+import dev.payoutdb.core.proto.PayPeriod.RunType;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.core.proto.StoredPayFile.Origin;
+import dev.payoutdb.core.proto.WageClaim;
+
+/** Decides whether two rows with one destination and different keys may be the same wage. */
+final class CollisionRules {
+    private CollisionRules() {}
+
+    static boolean isRespelled(WageClaim row, WageClaim earlier) {
+        return row.getSpellingHash() == earlier.getSpellingHash();
+    }
+
+    /** @param isInWindow whether the two pay times are closer than {@code duplicate_window_ms} */
+    static boolean isRepeatedWage(
+            WageClaim row, StoredPayFile file, WageClaim earlier, StoredPayFile earlierFile, boolean isInWindow) {
+        boolean hasEqualAmount = WageClaims.hasEqualAmount(row, earlier);
+        boolean isEqualWithinRun = hasEqualAmount && row.getSplit().equals(earlier.getSplit());
+        if (file.getId().equals(earlierFile.getId())) {
+            return isEqualWithinRun && row.getAccountId().equals(earlier.getAccountId());
+        }
+        PayFileDeclaration declared = file.getDeclaration();
+        PayFileDeclaration earlierDeclared = earlierFile.getDeclaration();
+        boolean hasPeriods = declared.hasPeriod() && earlierDeclared.hasPeriod();
+        if (!declared.getPayRunId().isEmpty() && declared.getPayRunId().equals(earlierDeclared.getPayRunId())) {
+            return isEqualWithinRun && (hasPeriods || isInWindow);
+        }
+        // The rest of a rebuilt claim's file may be lost, and with it every row that would show a repetition.
+        if (earlierFile.getOrigin() == Origin.REBUILT && isInWindow) {
+            return true;
+        }
+        if (!hasPeriods) {
+            return hasEqualAmount && isInWindow;
+        }
+        PayPeriod period = declared.getPeriod();
+        PayPeriod earlierPeriod = earlierDeclared.getPeriod();
+        return period.getRunType() == earlierPeriod.getRunType()
+                && period.getStartDay() <= earlierPeriod.getEndDay()
+                && earlierPeriod.getStartDay() <= period.getEndDay()
+                && (hasEqualAmount || period.getRunType() == RunType.REGULAR);
+    }
+
+    static boolean mayCollideAtAnyAmount(StoredPayFile file) {
+        return file.getOrigin() == Origin.REBUILT
+                || (file.getDeclaration().hasPeriod()
+                        && file.getDeclaration().getPeriod().getRunType() == RunType.REGULAR);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.PayRunKeys;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageClaimList;
+import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
+import java.util.List;
+import java.util.Optional;
+
+/** Matches the rows of a corrected file with those of cancelled runs, by account and split. */
+final class Corrections {
+    private static final int MAX_CANDIDATES = 16;
+
+    /**
+     * A row of a cancelled run.
+     *
+     * @param isAmbiguous the corrected row could as well mean another, or an earlier row of its file means this one
+     * @param isGuessed no file lists it, and only its key is known, which is the one that {@code pay} derives
+     * @param rivals the claims of other files that correct it
+     */
+    record Match(WageClaim original, String payRunId, boolean isAmbiguous, boolean isGuessed, List<WageClaim> rivals) {}
+
+    private final PayFileBook book;
+    private final ClaimIndex index;
+
+    Corrections(PayFileBook book, ClaimIndex index) {
+        this.book = book;
+        this.index = index;
+    }
+
+    /** Makes {@code claim}, whose run is cancelled, available for matching. A replacement within the run is found by its original. */
+    void addOriginal(WageClaim claim) {
+        String payRunId = book.getPayRunId(claim);
+        if (!claim.getReplaces().isEmpty()
+                && index.streamRunClaims(index.readManifest(claim.getReplaces()), payRunId)
+                        .findAny()
+                        .isPresent()) {
+            return;
+        }
+        for (ByteString key : List.of(getAccountKey(payRunId, claim), getAmountKey(payRunId, claim))) {
+            WageClaimList originals = book.getClaims(key);
+            if (originals.getClaimsCount() < MAX_CANDIDATES
+                    && originals.getClaimsList().stream()
+                            .noneMatch(other -> other.getIdempotencyKey().equals(claim.getIdempotencyKey()))) {
+                book.putClaims(key, originals.toBuilder().addClaims(claim));
+            }
+        }
+    }
+
+    private ByteString getAccountKey(String payRunId, WageClaim row) {
+        return book.getTermKey("original", payRunId, row.getAccountId(), row.getSplit());
+    }
+
+    private ByteString getAmountKey(String payRunId, WageClaim row) {
+        return book.getTermKey(
+                "original", payRunId, row.getAccountId(), row.getSplit(), row.getCurrency() + row.getAmountMinor());
+    }
+
+    /**
+     * Returns the row that {@code claim} corrects in the first of {@code payRunIds} that has its account and split, and reserves it
+     * against the later rows of the same file. Among several, only an equal amount decides.
+     */
+    Optional<Match> reserveMatch(WageClaim claim, List<String> payRunIds) {
+        for (String payRunId : payRunIds) {
+            List<WageClaim> originals =
+                    book.getClaims(getAccountKey(payRunId, claim)).getClaimsList();
+            if (!originals.isEmpty()) {
+                List<WageClaim> candidates = originals.size() == 1
+                        ? originals
+                        : book.getClaims(getAmountKey(payRunId, claim)).getClaimsList();
+                return reserveFirst(claim, candidates, payRunId, false)
+                        .or(() -> Optional.of(new Match(originals.getFirst(), payRunId, true, false, List.of())));
+            }
+        }
+        if (book.getEmployer().getRebuiltEpoch() == 0) {
+            return Optional.empty();
+        }
+        // A payout that was rebuilt from a receipt joins its run only through its derived key.
+        String derivedKey = PayRunKeys.deriveKey(payRunIds.getFirst(), claim.getAccountId(), claim.getSplit());
+        return reserveFirst(
+                claim,
+                List.of(WageClaim.newBuilder().setIdempotencyKey(derivedKey).build()),
+                payRunIds.getFirst(),
+                true);
+    }
+
+    private Optional<Match> reserveFirst(
+            WageClaim claim, List<WageClaim> candidates, String payRunId, boolean isGuessed) {
+        for (WageClaim original : candidates) {
+            Claims correctors = index.readPermanent(book.getTermKey("corrector", original.getIdempotencyKey()));
+            List<WageClaim> rivals = correctors.live().stream()
+                    .filter(other -> !other.getIdempotencyKey().equals(claim.getIdempotencyKey()))
+                    .toList();
+            if (rivals.stream().noneMatch(other -> other.getFileNumber() == claim.getFileNumber())) {
+                index.addPermanent(correctors, claim);
+                return Optional.of(new Match(original, payRunId, false, isGuessed, rivals));
+            }
+        }
+        return Optional.empty();
+    }
+}

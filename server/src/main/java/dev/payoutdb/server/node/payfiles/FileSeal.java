@@ -1,0 +1,258 @@
+package dev.payoutdb.server.node.payfiles;
+
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileReply.Error.Code;
+import dev.payoutdb.core.proto.PayFileRequest;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.core.proto.StoredPayFile.Origin;
+import dev.payoutdb.core.proto.StoredPayFile.State;
+import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.server.node.payfiles.WageClient.Question;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a file page by page, and admits or refuses it in one record. Each page adds its claims to the index, so of two
+ * concurrent seals with a common wage, at least one sees the other. The younger then waits for the older, and begins a new
+ * attempt. So the oldest seal is never delayed, and seals without a common wage or run do not wait.
+ *
+ * <p>A failover ends the attempt, whose claims then count for nothing. The client's next request begins another.
+ */
+final class FileSeal {
+    private final Home home;
+    private final PayFileBook book;
+    private final long fileNumber;
+    private final long order;
+    private final PayFileRequest.Seal request;
+    private final Consumer<PayFileReply> onCommitted;
+    private final List<FileSeal> waitingSeals = new ArrayList<>();
+
+    /** Null while this seal waits, and after its end. */
+    private @Nullable Attempt attempt;
+
+    /** @param order is lower for an older seal */
+    FileSeal(Home home, long fileNumber, long order, PayFileRequest.Seal request, Consumer<PayFileReply> onCommitted) {
+        this.home = home;
+        book = home.book();
+        this.fileNumber = fileNumber;
+        this.order = order;
+        this.request = request;
+        this.onCommitted = onCommitted;
+    }
+
+    boolean hasAdded(WageClaim claim) {
+        return attempt != null && attempt.file.getAttempt() == claim.getAttempt();
+    }
+
+    boolean isDryRun() {
+        return request.getDryRun();
+    }
+
+    /** Discards the running attempt, if there is one, and queues the next. */
+    void restart() {
+        Attempt next = new Attempt();
+        attempt = next;
+        next.queueStep(1, next::begin);
+    }
+
+    /** Makes the younger of the two seals wait for the older. */
+    void orderWith(FileSeal other) {
+        FileSeal older = order < other.order ? this : other;
+        FileSeal younger = order < other.order ? other : this;
+        if (!isDryRun() && !other.isDryRun() && younger.attempt != null) {
+            younger.attempt = null;
+            older.waitingSeals.add(younger);
+        }
+    }
+
+    private void finish(PayFileReply.Builder reply) {
+        attempt = null;
+        home.seals().removeSeal(book.getFile(fileNumber));
+        waitingSeals.forEach(FileSeal::restart);
+        book.getRows().awaitCommit(() -> onCommitted.accept(reply.build()));
+    }
+
+    private void fail(Code code, String field, String message) {
+        book.putFile(book.getFile(fileNumber).toBuilder().setState(State.REFUSED));
+        finish(PayFileReplies.createError(code, field, message));
+    }
+
+    private final class Attempt implements RowCheck.Attempt {
+        private final SealTally tally = new SealTally(book);
+        private StoredPayFile file = StoredPayFile.getDefaultInstance();
+        private StoredRunFiles run = StoredRunFiles.getDefaultInstance();
+        private boolean hasAccountClaims;
+
+        @Override
+        public StoredPayFile getFile() {
+            return file;
+        }
+
+        @Override
+        public StoredRunFiles getRun() {
+            return run;
+        }
+
+        @Override
+        public boolean hasAccountClaims() {
+            return hasAccountClaims;
+        }
+
+        @Override
+        public void reportOverlap(WageClaim tentative) {
+            home.seals().findSeal(tentative).ifPresent(FileSeal.this::orderWith);
+        }
+
+        private boolean isCurrent() {
+            return equals(attempt);
+        }
+
+        private void queueStep(int rowCount, Runnable step) {
+            book.getRows().queueTask(rowCount, () -> {
+                if (isCurrent()) {
+                    step.run();
+                }
+            });
+        }
+
+        private void begin() {
+            StoredPayFile stored = book.getFile(fileNumber);
+            run = book.getRun(stored.getDeclaration().getPayRunId());
+            hasAccountClaims = book.getEmployer().getHasAccountClaims();
+            file = book.putFile(stored.toBuilder()
+                    .setState(State.COMPARING)
+                    .setAttempt(stored.getAttempt() + 1)
+                    .clearFindingCount()
+                    .clearFindingPageCount()
+                    .clearConfirmation());
+            // Two first files of one run share no wage, and must not both pass.
+            home.seals().listDeclaredSeals(file).stream()
+                    .filter(other -> other.order < order)
+                    .forEach(FileSeal.this::orderWith);
+            queueNextPage();
+        }
+
+        private void queueNextPage() {
+            int remainingCount = file.getRowCount() - tally.getRowCount();
+            queueStep(Math.min(remainingCount, WageClaims.PAGE_ROW_COUNT), this::matchPage);
+        }
+
+        private void matchPage() {
+            int firstIndex = tally.getRowCount();
+            List<WageClaim> rows = book.getPage(fileNumber, firstIndex).getRowsList();
+            if (rows.isEmpty() || firstIndex + rows.size() > file.getRowCount()) {
+                fail(
+                        Code.PRECONDITION_FAILED,
+                        "row_count",
+                        "The uploads leave a gap or overlap at row_index=%d. Declare the file again."
+                                .formatted(firstIndex));
+                return;
+            }
+            List<RowCheck> checks = IntStream.range(0, rows.size())
+                    .mapToObj(offset -> new RowCheck(home, this, firstIndex + offset, rows.get(offset)))
+                    .toList();
+            List<Question> questions = new ArrayList<>();
+            for (RowCheck check : checks) {
+                check.createChainLookup().ifPresent(lookup -> questions.add(new Question(lookup, check::receiveChain)));
+                book.getRows().allowCommit();
+            }
+            askShards(questions, () -> comparePage(checks));
+        }
+
+        private void comparePage(List<RowCheck> checks) {
+            List<Question> questions = new ArrayList<>();
+            for (RowCheck check : checks) {
+                if (!isCurrent()) {
+                    return;
+                }
+                check.compareAndClaim();
+                book.getRows().allowCommit();
+                if (!check.getCollisions().isEmpty()) {
+                    check.streamKeyLookups()
+                            .forEach(lookup -> questions.add(
+                                    new Question(lookup, result -> check.receiveKeyResult(lookup, result))));
+                }
+            }
+            askShards(questions, () -> {
+                tally.addPage(fileNumber, checks);
+                if (tally.getRowCount() < file.getRowCount()) {
+                    queueNextPage();
+                } else {
+                    decide();
+                }
+            });
+        }
+
+        private void askShards(List<Question> questions, Runnable next) {
+            if (!isCurrent()) {
+                return;
+            }
+            if (questions.isEmpty()) {
+                next.run();
+                return;
+            }
+            home.shards()
+                    .lookUp(
+                            questions,
+                            deliverResults -> queueStep(questions.size(), () -> {
+                                deliverResults.run();
+                                if (isCurrent()) {
+                                    next.run();
+                                }
+                            }),
+                            shard -> queueStep(
+                                    1,
+                                    () -> fail(
+                                            Code.SHARD_UNAVAILABLE,
+                                            "",
+                                            "Shard %d is unavailable, and the comparison needs its payouts."
+                                                    .formatted(shard))));
+        }
+
+        private void decide() {
+            PayFileDeclaration declared = file.getDeclaration();
+            Optional<String> mismatch = tally.findControlMismatch(declared.getControlTotal());
+            if (mismatch.isPresent()) {
+                fail(Code.PRECONDITION_FAILED, "control_total", mismatch.get());
+                return;
+            }
+            StoredPayFile.Builder result = book.getFile(fileNumber).toBuilder();
+            tally.writeResult(result, run);
+            boolean isConfirmed = !result.getConfirmation().isEmpty()
+                    && result.getConfirmation().equals(request.getConfirmation());
+            if (result.getFindingCount() > 0 && !isConfirmed) {
+                result.setState(State.REFUSED);
+                if (file.getOrigin() == Origin.IMPLICIT) {
+                    book.updateRun(declared.getPayRunId(), changed -> changed.setBlockingFile(file.getId()));
+                }
+            } else if (isBlocked()) {
+                result.setState(State.REFUSED);
+            } else if (isDryRun()) {
+                result.setState(State.PASSED);
+            } else {
+                result.setState(State.ADMITTED).setReleasedAtMs(home.context().getWallClockMs());
+                book.updateRun(declared.getPayRunId(), changed -> tally.addToRun(result, changed));
+            }
+            finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
+            if (result.getState() == State.ADMITTED) {
+                home.cancellations().indexIfCancelled(declared.getPayRunId());
+            }
+        }
+
+        /** The rest of a run that is sent in several requests must not pass once one part has shown a repetition. */
+        private boolean isBlocked() {
+            PayFileDeclaration declared = file.getDeclaration();
+            return file.getOrigin() == Origin.IMPLICIT
+                    && !declared.getAllowRepeatedWages()
+                    && tally.hasUnknownRow()
+                    && book.getRun(declared.getPayRunId()).hasBlockingFile();
+        }
+    }
+}

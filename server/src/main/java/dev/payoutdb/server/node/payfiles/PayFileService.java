@@ -1,0 +1,200 @@
+package dev.payoutdb.server.node.payfiles;
+
+import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.Blocker;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileReply.Error.Code;
+import dev.payoutdb.core.proto.PayFileReply.RunAdmission;
+import dev.payoutdb.core.proto.PayFileRequest;
+import dev.payoutdb.core.proto.PayFileRequest.FindingListing;
+import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.server.node.admin.AdminResults;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Answers the routers' requests about files, on the primary of an employer's home shard. docs/architecture.md has the protocol. */
+public final class PayFileService {
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final HomeRows rows;
+    private final Home home;
+    private final DeclaredFiles declaredFiles;
+    private final HomeRebuild rebuild;
+
+    /** @param isDraining tells whether a switchover waits for the log to end */
+    public PayFileService(ShardContext context, Scope scope, CommitLog commitLog, BooleanSupplier isDraining) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        rows = new HomeRows(
+                context.getState(),
+                scope,
+                commitLog,
+                () -> commitLog.acceptsWrites()
+                        && !isDraining.getAsBoolean()
+                        && context.getState().permits(ShardOperation.READ_ROWS));
+        home = new Home(context, scope, rows, WageClaims.DEFAULT_EMPLOYER);
+        declaredFiles = new DeclaredFiles(home, scope);
+        rebuild = new HomeRebuild(home, scope);
+    }
+
+    private boolean isHome() {
+        return context.getTopology().getShardMap().getHomeShard(WageClaims.DEFAULT_EMPLOYER) == context.shard();
+    }
+
+    public void start() {
+        if (isHome()) {
+            rows.queueTask(1, home.cancellations()::resumeIndexing);
+            rows.queueTask(1, rebuild::start);
+            new FileExpiry(home, scope).start();
+        }
+    }
+
+    private boolean maySeal() {
+        return rebuild.isComplete() && WageServer.hasEveryPayout(context.getState());
+    }
+
+    /** An admission is never revoked, except by a forced epoch, which fences it. So no answer needs a proof of the epoch. */
+    public void handleRequest(PayFileRequest request, Consumer<AdminReply.Builder> onComplete) {
+        Consumer<PayFileReply> reply = content -> onComplete.accept(AdminReply.newBuilder()
+                .setResult(AdminResult.getDefaultInstance())
+                .setPayFile(content));
+        Runnable refuseSeal = () -> onComplete.accept(createSealRefusal());
+        if (!isHome() || !request.getEmployer().equals(WageClaims.DEFAULT_EMPLOYER)) {
+            reply.accept(PayFileReplies.createError(Code.NOT_FOUND, "", "This shard is not the employer's home.")
+                    .build());
+        } else if (rows.isOverloaded() || !commitLog.acceptsWrites()) {
+            onComplete.accept(createRefusal("The home shard is overloaded, or its witnesses are full."));
+        } else if (request.hasAdmit()) {
+            admitRuns(request.getAdmit(), reply, refuseSeal);
+        } else {
+            int rowCount = request.getCountKeys().getIdempotencyKeysCount()
+                    + request.getUpload().getPagesCount() * WageClaims.PAGE_ROW_COUNT / 10;
+            rows.queueTask(rowCount, () -> {
+                if ((request.hasCreate() || request.hasSeal()) && !maySeal()) {
+                    refuseSeal.run();
+                } else {
+                    performRequest(request, reply);
+                }
+            });
+        }
+    }
+
+    private static AdminReply.Builder createRefusal(String message) {
+        return AdminReply.newBuilder().setResult(AdminResults.create(AdminResult.Code.NOT_PRIMARY, message));
+    }
+
+    private AdminReply.Builder createSealRefusal() {
+        Blocker blocker =
+                context.getState().findBlocker(ShardOperation.WRITE_NEW_KEY).orElse(Blocker.FILE_REBUILD_PENDING);
+        AdminReply.Builder refusal =
+                createRefusal("The shard admits no file yet. " + Blockers.describeBlocker(blocker));
+        refusal.getResultBuilder().setBlocker(blocker);
+        return refusal;
+    }
+
+    private void performRequest(PayFileRequest request, Consumer<PayFileReply> reply) {
+        Consumer<PayFileReply.Builder> replyAfterCommit =
+                content -> rows.awaitCommit(() -> reply.accept(content.build()));
+        if (request.hasCreate()) {
+            replyAfterCommit.accept(declaredFiles.createFile(request.getCreate()));
+            return;
+        }
+        if (request.hasCountKeys()) {
+            replyAfterCommit.accept(countDeclaredKeys(request.getCountKeys()));
+            return;
+        }
+        StoredPayFile file = declaredFiles.findFile(request.getFileId()).orElse(null);
+        if (file == null) {
+            // A deposed primary may lack the file.
+            commitLog.confirmEpoch(() -> reply.accept(PayFileReplies.createError(
+                            Code.NOT_FOUND,
+                            "",
+                            "No file has this pay_file_id. It has expired or is lost, so declare it again.")
+                    .build()));
+        } else if (request.hasUpload()) {
+            replyAfterCommit.accept(
+                    declaredFiles.addPages(file, request.getUpload().getPagesList()));
+        } else if (request.hasSeal()) {
+            home.cancellations()
+                    .awaitIndexed(
+                            file.getDeclaration().getCorrectsList(),
+                            () -> declaredFiles.sealFile(
+                                    home.book().getFile(file.getId().getNumber()), request.getSeal(), reply));
+        } else {
+            FindingListing listing = request.getListFindings();
+            replyAfterCommit.accept(
+                    PayFileReplies.listFindings(home.book(), file, listing.getCursor(), listing.getLimit()));
+        }
+    }
+
+    private PayFileReply.Builder countDeclaredKeys(PayFileRequest.RunKeys keys) {
+        return PayFileReply.newBuilder()
+                .setKeyCount(keys.getIdempotencyKeysList().stream()
+                        .filter(key -> home.index().isDeclared(home.index().readManifest(key), keys.getPayRunId()))
+                        .count());
+    }
+
+    private void admitRuns(PayFileRequest.Admission request, Consumer<PayFileReply> reply, Runnable refuse) {
+        Map<Integer, Optional<RunAdmission>> verdicts = new TreeMap<>();
+        for (int index = 0; index < request.getRunsCount(); index++) {
+            int runIndex = index;
+            Consumer<Optional<RunAdmission>> onVerdict = verdict -> {
+                verdicts.put(runIndex, verdict);
+                if (verdicts.size() < request.getRunsCount()) {
+                    return;
+                }
+                if (verdicts.values().stream().anyMatch(Optional::isEmpty)) {
+                    refuse.run();
+                } else {
+                    reply.accept(PayFileReply.newBuilder()
+                            .addAllAdmissions(verdicts.values().stream()
+                                    .map(Optional::orElseThrow)
+                                    .toList())
+                            .setEpoch(commitLog.getEpoch())
+                            .build());
+                }
+            };
+            new RunAdmitter(home, request, request.getRuns(index), this::maySeal, onVerdict).start();
+        }
+    }
+
+    /** Adds the home shard's part to {@code reply}, which this shard's part of a pay run has given to {@code request}. */
+    public void completeRunRequest(
+            PayRunRequest request, AdminReply.Builder reply, Consumer<AdminReply.Builder> onComplete) {
+        String payRunId = request.getPayRunId();
+        if (!isHome() || !reply.hasPayRun()) {
+            onComplete.accept(reply);
+            return;
+        }
+        Runnable sendReply = () -> {
+            reply.getPayRunBuilder().setFiles(home.book().getAppliedRun(payRunId));
+            onComplete.accept(reply.setApplied(context.getState().getApplied()));
+        };
+        if (request.hasCancel()) {
+            rows.queueTask(
+                    1,
+                    () -> home.cancellations()
+                            .cancelRun(payRunId, request.getCancel(), () -> rows.awaitCommit(sendReply)));
+        } else if (request.hasClose()) {
+            rows.queueTask(1, () -> {
+                home.cancellations().closeRun(payRunId, request.getClose().getCorrectedBy());
+                rows.awaitCommit(sendReply);
+            });
+        } else {
+            sendReply.run();
+        }
+    }
+}

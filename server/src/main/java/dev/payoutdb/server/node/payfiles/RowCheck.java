@@ -1,0 +1,382 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PayFileFinding;
+import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.core.proto.StoredPayFile.Origin;
+import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageQuery.Lookup;
+import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
+import dev.payoutdb.core.proto.WageReply;
+import dev.payoutdb.core.proto.WageReply.Wage;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.payfiles.ClaimIndex.Candidates;
+import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
+import dev.payoutdb.server.node.payfiles.Corrections.Match;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The comparison of one row of a file: its link to an earlier payout, its findings, and its claims. */
+final class RowCheck {
+    /** A finding, with every claim that causes it. */
+    record Collision(PayFileFinding finding, List<WageClaim> claims) {}
+
+    /** What the rows of one attempt share. */
+    interface Attempt {
+        StoredPayFile getFile();
+
+        /** Returns the file's run as it was when the attempt began. */
+        StoredRunFiles getRun();
+
+        /** Returns whether some rebuilt claims are indexed by their account. */
+        boolean hasAccountClaims();
+
+        /** Reports that a row may be the same wage, or has the same key, as a claim of another file that is being compared. */
+        void reportOverlap(WageClaim tentative);
+    }
+
+    private final Home home;
+    private final PayFileBook book;
+    private final ClaimIndex index;
+    private final Attempt attempt;
+    private final int rowIndex;
+    private final WageClaim row;
+    private final List<Collision> collisions = new ArrayList<>(0);
+    private WageClaim claim;
+    private @Nullable Match match;
+
+    /** The row's chain of replacements, and the runs whose rows at its destination it has accounted for. */
+    private Set<String> chainKeys = Set.of();
+
+    private Set<String> exemptRunIds = Set.of();
+    private boolean isKnown;
+    private boolean isInRun;
+    private boolean isDeclaredInRun;
+    private boolean isRepeatedKey;
+
+    RowCheck(Home home, Attempt attempt, int rowIndex, WageClaim row) {
+        this.home = home;
+        book = home.book();
+        index = home.index();
+        this.attempt = attempt;
+        this.rowIndex = rowIndex;
+        this.row = row;
+        claim = row.toBuilder()
+                .setFileNumber(attempt.getFile().getId().getNumber())
+                .setAttempt(attempt.getFile().getAttempt())
+                .build();
+    }
+
+    private PayFileDeclaration getDeclaration() {
+        return attempt.getFile().getDeclaration();
+    }
+
+    /** Returns the question about the payout that the row replaces, if it replaces one. */
+    Optional<Lookup> createChainLookup() {
+        if ((row.getReplaces().isEmpty() && getDeclaration().getCorrectsCount() == 0)
+                || attempt.getRun().hasCancelledBy()
+                || index.findAdmitted(index.readManifest(row.getIdempotencyKey()), row)
+                        .isPresent()) {
+            return Optional.empty();
+        }
+        Lookup.Builder lookup =
+                Lookup.newBuilder().setAccountId(row.getAccountId()).setReplacementKey(row.getIdempotencyKey());
+        if (!row.getReplaces().isEmpty()) {
+            return Optional.of(lookup.setIdempotencyKey(row.getReplaces()).build());
+        }
+        Match found = home.corrections()
+                .reserveMatch(claim, getDeclaration().getCorrectsList())
+                .orElse(null);
+        if (found == null) {
+            return Optional.empty();
+        }
+        if (found.isAmbiguous()) {
+            addCollision(Kind.CANCELLED_RUN, List.of(found.original()));
+            return Optional.empty();
+        }
+        match = found;
+        return Optional.of(lookup.setIdempotencyKey(found.original().getIdempotencyKey())
+                .setPayRunId(found.payRunId())
+                .build());
+    }
+
+    void receiveChain(WageReply.Result result) {
+        List<Wage> chain = result.getChainList();
+        chainKeys = new HashSet<>(Lists.transform(chain, wage -> wage.getClaim().getIdempotencyKey()));
+        if (match == null) {
+            // The account's shard refuses an invalid replacement by itself.
+            chainKeys.add(row.getReplaces());
+            exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
+            exemptRunIds.remove("");
+        } else if (result.getFound() || !match.isGuessed()) {
+            chainKeys.add(match.original().getIdempotencyKey());
+            if (Stream.concat(Stream.of(match.original()), chain.stream().map(Wage::getClaim))
+                    .anyMatch(member -> member.getDestinationHash().equals(row.getDestinationHash()))) {
+                exemptRunIds = new HashSet<>(getDeclaration().getCorrectsList());
+            }
+            linkCorrection(match, result);
+        }
+    }
+
+    private void linkCorrection(Match found, WageReply.Result result) {
+        if (!result.getFound()) {
+            correctUnsubmitted(found, result.getIsRunCancelled());
+            return;
+        }
+        Wage last = result.getChainList().getLast();
+        Optional<WageClaim> own = result.getChainList().stream()
+                .map(Wage::getClaim)
+                .filter(member -> member.getIdempotencyKey().equals(row.getIdempotencyKey()))
+                .findFirst();
+        if (own.isEmpty() && !result.getRefusal().isEmpty()) {
+            addTooLate(last.getClaim(), last.getPayRunId(), result.getRefusal());
+        }
+        String replaces = own.map(WageClaim::getReplaces).orElse(last.getClaim().getIdempotencyKey());
+        claim = claim.toBuilder().setReplaces(replaces).setIsMatched(true).build();
+    }
+
+    /** Without a payout there is nothing to replace, so only the home shard can tell a second correction from the first. */
+    private void correctUnsubmitted(Match found, boolean isRunCancelled) {
+        if (!isRunCancelled) {
+            addTooLate(
+                    found.original(),
+                    found.payRunId(),
+                    "The account's shard lacks the run's cancellation. Cancel the run again.");
+        }
+        addCollision(
+                Kind.CANCELLED_RUN,
+                selectCounted(found.rivals().stream()
+                        .filter(rival -> !getDeclaration().getCorrectsList().contains(book.getPayRunId(rival)))));
+    }
+
+    /** Compares the row with the index, and adds its claims. */
+    void compareAndClaim() {
+        String payRunId = getDeclaration().getPayRunId();
+        Claims manifest = index.readManifest(row.getIdempotencyKey());
+        List<WageClaim> sameKeyClaims = selectCounted(manifest.live().stream());
+        isRepeatedKey = sameKeyClaims.stream().anyMatch(this::isOwn);
+        isInRun = !payRunId.isEmpty()
+                && index.streamRunClaims(manifest, payRunId).findAny().isPresent();
+        isDeclaredInRun = isInRun && index.isDeclared(manifest, payRunId);
+        Optional<WageClaim> admitted = index.findAdmitted(manifest, row);
+        isKnown = admitted.isPresent();
+        if (admitted.isPresent()) {
+            collisions.clear();
+            if (!payRunId.isEmpty() && !isDeclaredInRun && !isRepeatedKey) {
+                index.addPermanent(
+                        manifest,
+                        claim.toBuilder()
+                                .setReplaces(admitted.get().getReplaces())
+                                .setIsMatched(admitted.get().getIsMatched())
+                                .build());
+            }
+            return;
+        }
+        index.addPermanent(manifest, claim);
+        Candidates candidates = index.readCandidates(claim);
+        findCollisions(candidates);
+        if (attempt.hasAccountClaims()) {
+            findCollisions(index.readCandidates(WageClaims.locateByAccount(claim)));
+        }
+        findUnexpectedRow();
+        index.addWage(candidates, claim);
+    }
+
+    private void findCollisions(Candidates candidates) {
+        List<WageClaim> others = candidates.listClaims().stream()
+                .filter(other -> !isExempt(other))
+                .toList();
+        if (!others.isEmpty()) {
+            addCollision(Kind.REPEATED_WAGE, listRepeatedWages(others));
+            addCollision(
+                    Kind.RESPELLED_KEY,
+                    selectCounted(others.stream().filter(other -> CollisionRules.isRespelled(row, other))));
+        }
+        List<WageClaim> cancelled = candidates.destination().stored().getCancelledClaimsList();
+        if (!cancelled.isEmpty() && row.getReplaces().isEmpty()) {
+            addCollision(
+                    Kind.CANCELLED_RUN,
+                    cancelled.stream().filter(this::isUnansweredCancellation).toList());
+        }
+    }
+
+    private void findUnexpectedRow() {
+        // A row that corrects nothing may be a too-late wage with another account and destination.
+        if (getDeclaration().getCorrectsCount() > 0 && chainKeys.isEmpty() && !hasFinding(Kind.CANCELLED_RUN)) {
+            collisions.add(new Collision(
+                    createFinding(Kind.CANCELLED_RUN)
+                            .setEarlierPayRunId(getDeclaration().getCorrects(0))
+                            .build(),
+                    List.of()));
+        }
+        StoredRunFiles run = attempt.getRun();
+        if (attempt.getFile().getOrigin() == Origin.DECLARED
+                && (run.getKeyCount() > 0 || run.getHasUnlistedKeys())
+                && !isInRun
+                && !getDeclaration().getAddRows()
+                && row.getReplaces().isEmpty()
+                && chainKeys.isEmpty()) {
+            collisions.add(new Collision(createFinding(Kind.CHANGED_RUN).build(), List.of()));
+        }
+    }
+
+    /** A row collides with neither its chain nor a correction of its run. Its run is then cancelled, and sends nothing. */
+    private boolean isExempt(WageClaim other) {
+        return other.getIdempotencyKey().equals(row.getIdempotencyKey())
+                || chainKeys.contains(other.getIdempotencyKey())
+                || chainKeys.contains(other.getReplaces())
+                || other.getReplaces().equals(row.getIdempotencyKey())
+                || book.getFile(other)
+                        .getDeclaration()
+                        .getCorrectsList()
+                        .contains(getDeclaration().getPayRunId())
+                || (!isOwn(other) && exemptRunIds.contains(book.getPayRunId(other)));
+    }
+
+    private List<WageClaim> listRepeatedWages(List<WageClaim> others) {
+        boolean isWaived = getDeclaration().getAllowRepeatedWages();
+        List<WageClaim> repeated = selectCounted(others.stream()
+                // A file that is being compared must still see this one, unless it waives the finding too.
+                .filter(other -> !isWaived
+                        || (!book.isAdmitted(other)
+                                && !book.getFile(other).getDeclaration().getAllowRepeatedWages()))
+                .filter(other -> CollisionRules.isRepeatedWage(
+                        row, attempt.getFile(), other, book.getFile(other), isInWindow(other))));
+        return isWaived ? List.of() : repeated;
+    }
+
+    private boolean isInWindow(WageClaim other) {
+        long ageMs = book.isAdmitted(other)
+                ? home.context().getWallClockMs() - book.getFile(other).getReleasedAtMs()
+                : 0;
+        return Math.max(0, ageMs) < home.context().getSetting(Setting.DUPLICATE_WINDOW_MS);
+    }
+
+    private boolean isUnansweredCancellation(WageClaim other) {
+        String payRunId = book.getPayRunId(other);
+        return !exemptRunIds.contains(payRunId)
+                && !payRunId.equals(getDeclaration().getPayRunId())
+                && (getDeclaration().getCorrectsList().contains(payRunId) || book.isOpenCancelled(payRunId));
+    }
+
+    private boolean isOwn(WageClaim other) {
+        return other.getFileNumber() == claim.getFileNumber();
+    }
+
+    /** Returns the claims of this file and of admitted ones, and reports the others. */
+    private List<WageClaim> selectCounted(Stream<WageClaim> claims) {
+        List<WageClaim> counted = new ArrayList<>(0);
+        claims.forEach(other -> {
+            if (isOwn(other) || book.isAdmitted(other)) {
+                counted.add(other);
+            } else {
+                attempt.reportOverlap(other);
+            }
+        });
+        return counted;
+    }
+
+    private PayFileFinding.Builder createFinding(Kind kind) {
+        return PayFileFinding.newBuilder()
+                .setKind(kind)
+                .setRowIndex(rowIndex)
+                .setIdempotencyKey(row.getIdempotencyKey())
+                .setAccountId(row.getAccountId());
+    }
+
+    private boolean hasFinding(Kind kind) {
+        return collisions.stream().anyMatch(other -> other.finding().getKind() == kind);
+    }
+
+    private void addCollision(Kind kind, List<WageClaim> claims) {
+        if (claims.isEmpty() || hasFinding(kind)) {
+            return;
+        }
+        WageClaim newest = Collections.max(claims, Comparator.comparingLong(WageClaim::getFileNumber));
+        collisions.add(new Collision(
+                createFinding(kind)
+                        .setEarlier(newest)
+                        .setEarlierPayRunId(book.getPayRunId(newest))
+                        .setIsSameFile(isOwn(newest))
+                        .build(),
+                claims));
+    }
+
+    private void addTooLate(WageClaim earlier, String payRunId, String cause) {
+        collisions.add(new Collision(
+                createFinding(Kind.TOO_LATE)
+                        .setEarlier(earlier)
+                        .setEarlierPayRunId(payRunId)
+                        .setCause(cause)
+                        .build(),
+                List.of(earlier)));
+    }
+
+    /** Returns the questions that may clear the row's findings, because the home shard does not know every key. */
+    Stream<Lookup> streamKeyLookups() {
+        Lookup.Builder lookup = Lookup.newBuilder()
+                .setIdempotencyKey(row.getIdempotencyKey())
+                .setAccountId(row.getAccountId())
+                .setPayRunId(getDeclaration().getPayRunId());
+        Stream.Builder<Lookup> lookups = Stream.builder();
+        if (!collisions.isEmpty()) {
+            lookups.add(lookup.setSubject(Subject.PAYOUT).build());
+        }
+        if (collisions.stream().anyMatch(RowCheck::isChangedRun)) {
+            lookups.add(lookup.setSubject(Subject.MANIFEST_KEY).build());
+        }
+        return lookups.build();
+    }
+
+    /** A key that has a payout cannot pay again, and a key in the run's manifest is not new to it. */
+    void receiveKeyResult(Lookup lookup, WageReply.Result result) {
+        if (result.getFound()) {
+            collisions.removeIf(collision -> lookup.getSubject() == Subject.PAYOUT || isChangedRun(collision));
+        }
+    }
+
+    static boolean isChangedRun(Collision collision) {
+        return collision.finding().getKind() == Kind.CHANGED_RUN;
+    }
+
+    WageClaim getRow() {
+        return row;
+    }
+
+    List<Collision> getCollisions() {
+        return collisions;
+    }
+
+    /** Returns whether an admitted file has the same row. */
+    boolean isKnown() {
+        return isKnown;
+    }
+
+    boolean isCorrection() {
+        return !isKnown && row.getReplaces().isEmpty() && !chainKeys.isEmpty();
+    }
+
+    /** Returns whether an earlier row of the file has the same key. */
+    boolean isRepeatedKey() {
+        return isRepeatedKey;
+    }
+
+    boolean isInRun() {
+        return isInRun;
+    }
+
+    boolean isDeclaredInRun() {
+        return isDeclaredInRun;
+    }
+}

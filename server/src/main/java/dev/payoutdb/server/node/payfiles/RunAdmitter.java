@@ -1,0 +1,127 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.FindingCursor;
+import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileReply.RunAdmission;
+import dev.payoutdb.core.proto.PayFileRequest;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.core.proto.StoredPayFile.Origin;
+import dev.payoutdb.core.proto.StoredPayFile.State;
+import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.WageClaim;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Matches one request's payouts of one run with the admitted files, and seals the unknown ones as an implicit file. */
+final class RunAdmitter {
+    private final Home home;
+    private final PayFileBook book;
+    private final PayFileRequest.Admission request;
+    private final PayFileRequest.RunRows run;
+    private final BooleanSupplier maySeal;
+    private final Consumer<Optional<RunAdmission>> onCommitted;
+    private final RunAdmission.Builder result = RunAdmission.newBuilder();
+    private final List<Integer> unknownIndexes = new ArrayList<>();
+
+    /** @param onCommitted gets no verdict if there are unknown rows, and {@code maySeal} is false */
+    RunAdmitter(
+            Home home,
+            PayFileRequest.Admission request,
+            PayFileRequest.RunRows run,
+            BooleanSupplier maySeal,
+            Consumer<Optional<RunAdmission>> onCommitted) {
+        this.home = home;
+        book = home.book();
+        this.request = request;
+        this.run = run;
+        this.maySeal = maySeal;
+        this.onCommitted = onCommitted;
+    }
+
+    void start() {
+        queueLookup(0);
+    }
+
+    private void queueLookup(int firstIndex) {
+        int endIndex = Math.min(run.getRowsCount(), firstIndex + WageClaims.PAGE_ROW_COUNT);
+        book.getRows().queueTask(endIndex - firstIndex, () -> {
+            for (int index = firstIndex; index < endIndex; index++) {
+                if (!matchRow(index)) {
+                    unknownIndexes.add(index);
+                }
+            }
+            if (endIndex < run.getRowsCount()) {
+                queueLookup(endIndex);
+            } else if (unknownIndexes.isEmpty()) {
+                finish();
+            } else if (maySeal.getAsBoolean()) {
+                sealUnknownRows();
+            } else {
+                onCommitted.accept(Optional.empty());
+            }
+        });
+    }
+
+    private boolean matchRow(int index) {
+        WageClaim row = run.getRows(index);
+        Optional<WageClaim> admitted =
+                home.index().findAdmitted(home.index().readManifest(row.getIdempotencyKey()), row);
+        admitted.filter(claim -> !claim.getReplaces().equals(row.getReplaces()))
+                .ifPresent(claim -> result.putReplacesByIndex(index, claim.getReplaces()));
+        return admitted.isPresent();
+    }
+
+    private void sealUnknownRows() {
+        long fileNumber = home.createFile(
+                        PayFileDeclaration.newBuilder()
+                                .setPayRunId(run.getPayRunId())
+                                .setAllowRepeatedWages(request.getAllowRepeatedWages())
+                                .setSubmittedBy(request.getSubmittedBy()),
+                        Origin.IMPLICIT)
+                .getId()
+                .getNumber();
+        for (List<Integer> page : Lists.partition(unknownIndexes, WageClaims.PAGE_ROW_COUNT)) {
+            book.addPage(fileNumber, book.getFile(fileNumber).getRowCount(), Lists.transform(page, run::getRows));
+            book.getRows().allowCommit();
+        }
+        home.seals()
+                .startSeal(
+                        home, book.getFile(fileNumber), PayFileRequest.Seal.getDefaultInstance(), this::receiveVerdict);
+    }
+
+    private void receiveVerdict(PayFileReply verdict) {
+        StoredPayFile file = verdict.getFile();
+        if (verdict.hasError()) {
+            result.addAllRefusedIndexes(unknownIndexes).setError(verdict.getError());
+        } else if (file.getState() != State.ADMITTED) {
+            StoredPayFile refused = file.getFindingCount() > 0
+                    ? file
+                    : book.getFile(
+                            book.getRun(run.getPayRunId()).getBlockingFile().getNumber());
+            result.addAllRefusedIndexes(unknownIndexes).setRefusedFile(refused);
+            PayFileReplies.listFindings(book, refused, FindingCursor.getDefaultInstance(), 1)
+                    .getFindingsList()
+                    .forEach(result::setFirstFinding);
+        } else if (file.getKnownRowCount() + file.getCorrectionCount() > 0) {
+            // This file, or a concurrent one, may have admitted rows as corrections.
+            unknownIndexes.forEach(this::matchRow);
+        }
+        onCommitted.accept(Optional.of(buildResult()));
+    }
+
+    private void finish() {
+        RunAdmission admission = buildResult();
+        book.getRows().awaitCommit(() -> onCommitted.accept(Optional.of(admission)));
+    }
+
+    private RunAdmission buildResult() {
+        StoredRunFiles files = book.getRun(run.getPayRunId());
+        return (files.hasCancelledBy() ? result.setCancelledBy(files.getCancelledBy()) : result).build();
+    }
+}

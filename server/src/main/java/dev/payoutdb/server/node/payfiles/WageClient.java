@@ -1,0 +1,130 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.WageQuery;
+import dev.payoutdb.core.proto.WageQuery.Lookup;
+import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
+import dev.payoutdb.core.proto.WageReply;
+import dev.payoutdb.core.runtime.Cancellable;
+import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+
+/** Asks the primaries of the shards about their payouts. */
+final class WageClient {
+    private static final long RETRY_MS = 500;
+    private static final long REPLY_TIMEOUT_MS = 3_000;
+
+    /** Outlasts an automatic failover. */
+    private static final long LOOKUP_TIMEOUT_MS = 6_000;
+
+    record Question(Lookup lookup, Consumer<WageReply.Result> onResult) {}
+
+    private final ShardContext context;
+    private final Scope scope;
+
+    WageClient(ShardContext context, Scope scope) {
+        this.context = context;
+        this.scope = scope;
+    }
+
+    /**
+     * Calls exactly one of the callbacks.
+     *
+     * @param onAnswered gets the action that passes each result to its question
+     */
+    void lookUp(List<Question> questions, Consumer<Runnable> onAnswered, IntConsumer onUnavailable) {
+        ShardMap shardMap = context.getTopology().getShardMap();
+        NavigableMap<Integer, List<Question>> unanswered = questions.stream()
+                .collect(Collectors.groupingBy(
+                        question -> question.lookup().getSubject() == Subject.MANIFEST_KEY
+                                ? shardMap.getClaimShard(question.lookup().getIdempotencyKey())
+                                : shardMap.getAccountShard(question.lookup().getAccountId()),
+                        TreeMap::new,
+                        Collectors.toList()));
+        List<Runnable> deliveries = new ArrayList<>();
+        List<Cancellable> requests = new ArrayList<>();
+        Cancellable timeout = scope.schedule(LOOKUP_TIMEOUT_MS, () -> {
+            requests.forEach(Cancellable::cancel);
+            onUnavailable.accept(unanswered.firstKey());
+        });
+        new TreeMap<>(unanswered)
+                .forEach((shard, asked) -> requests.add(sendQuery(
+                        shard,
+                        WageQuery.newBuilder().addAllLookups(Lists.transform(asked, Question::lookup)),
+                        reply -> {
+                            deliveries.add(() -> Streams.forEachPair(
+                                    asked.stream(),
+                                    reply.getResultsList().stream(),
+                                    (question, result) -> question.onResult().accept(result)));
+                            unanswered.remove(shard);
+                            if (unanswered.isEmpty()) {
+                                timeout.cancel();
+                                onAnswered.accept(() -> deliveries.forEach(Runnable::run));
+                            }
+                        })));
+    }
+
+    /** Repeats {@code query} until the shard's primary answers. */
+    @CanIgnoreReturnValue
+    Cancellable sendQuery(int shard, WageQuery.Builder query, Consumer<WageReply> onReply) {
+        Request request = new Request(
+                shard,
+                query.setHomeShard(context.shard())
+                        .setMinimumEpoch(context.getState().getLedgers().getDataLossEpoch())
+                        .build(),
+                onReply);
+        request.sendToAllNodes();
+        return request;
+    }
+
+    private final class Request implements Cancellable {
+        private final int shard;
+        private final WageQuery query;
+        private final Consumer<WageReply> onReply;
+        private Cancellable retry = () -> {};
+        private boolean isFinished;
+
+        Request(int shard, WageQuery query, Consumer<WageReply> onReply) {
+            this.shard = shard;
+            this.query = query;
+            this.onReply = onReply;
+        }
+
+        void sendToAllNodes() {
+            retry = scope.schedule(RETRY_MS, this::sendToAllNodes);
+            for (ProcessSpec node : context.getTopology().getNodes(shard)) {
+                scope.request(
+                        node.name(),
+                        Envelope.newBuilder().setShard(shard).setWageQuery(query),
+                        REPLY_TIMEOUT_MS,
+                        this::receiveReply,
+                        () -> {});
+            }
+        }
+
+        private void receiveReply(Envelope reply) {
+            if (!isFinished) {
+                cancel();
+                onReply.accept(reply.getWageReply());
+            }
+        }
+
+        @Override
+        public void cancel() {
+            isFinished = true;
+            retry.cancel();
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.StoredPayFile.Origin;
+import dev.payoutdb.core.proto.StoredPayFile.State;
+import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageQuery;
+import dev.payoutdb.core.proto.WageQuery.PayoutScan;
+import dev.payoutdb.core.proto.WageReply.Wage;
+import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** Turns the shards' payouts that the home shard does not know into rebuilt files. It is safe to repeat. */
+final class WageImport {
+    /** The payouts of one rebuilt file share a pay time, so they must have been created within this of each other. */
+    private static final long TIME_BUCKET_MS = 3_600_000;
+
+    private static final int MAX_PARALLEL_SCANS = 8;
+
+    /** The first {@code rules_version} under which every payout of a run is admitted. */
+    private static final int FIRST_RULES_VERSION = 6;
+
+    private record Group(String payRunId, long timeBucket) {}
+
+    private final ShardContext context;
+    private final PayFileBook book;
+    private final ClaimIndex index;
+    private final WageClient shards;
+
+    WageImport(ShardContext context, PayFileBook book, ClaimIndex index, WageClient shards) {
+        this.context = context;
+        this.book = book;
+        this.index = index;
+        this.shards = shards;
+    }
+
+    /** Returns the epoch after which the claims must have been rebuilt: the last forced one, 1 after an upgrade, or 0. */
+    long getRequiredEpoch() {
+        LedgerBook ledgers = context.getState().getLedgers();
+        boolean precedesFiles = ledgers.getAll().stream()
+                .findFirst()
+                .filter(first -> first.getStart().getRulesVersion() < FIRST_RULES_VERSION)
+                .isPresent();
+        return Math.max(ledgers.getDataLossEpoch(), precedesFiles ? 1 : 0);
+    }
+
+    /** Returns whether the shards may have payouts of runs that no file lists. */
+    boolean hasLostFiles() {
+        return getRequiredEpoch() > 0;
+    }
+
+    void importRun(String payRunId, Runnable onComplete) {
+        importPayouts(PayoutScan.newBuilder().setPayRunId(payRunId).build(), onComplete);
+    }
+
+    /** Calls {@code onComplete} in a task of {@link HomeRows}, once every shard has answered. */
+    void importPayouts(PayoutScan scan, Runnable onComplete) {
+        visitShards((shard, onScanned) -> importPage(shard, scan, onScanned), onComplete);
+    }
+
+    /** Calls {@code visitor} for each shard with the callback that ends its visit, a few shards at a time. */
+    void visitShards(BiConsumer<Integer, Runnable> visitor, Runnable onComplete) {
+        int shardCount = context.getTopology().getShardCount();
+        int[] startedCount = {0};
+        int[] finishedCount = {0};
+        Runnable onVisited = new Runnable() {
+            @Override
+            public void run() {
+                if (++finishedCount[0] == shardCount) {
+                    onComplete.run();
+                } else if (startedCount[0] < shardCount) {
+                    visitor.accept(startedCount[0]++, this);
+                }
+            }
+        };
+        while (startedCount[0] < Math.min(shardCount, MAX_PARALLEL_SCANS)) {
+            visitor.accept(startedCount[0]++, onVisited);
+        }
+    }
+
+    private void importPage(int shard, PayoutScan scan, Runnable onScanned) {
+        shards.sendQuery(shard, WageQuery.newBuilder().setScanPayouts(scan), reply -> {
+            Lists.partition(reply.getWagesList(), WageClaims.PAGE_ROW_COUNT)
+                    .forEach(wages -> book.getRows().queueTask(wages.size(), () -> addWages(wages)));
+            book.getRows().queueTask(1, () -> {
+                if (reply.hasNextPosition()) {
+                    importPage(
+                            shard,
+                            scan.toBuilder()
+                                    .setAfterPosition(reply.getNextPosition())
+                                    .build(),
+                            onScanned);
+                } else {
+                    onScanned.run();
+                }
+            });
+        });
+    }
+
+    private void addWages(List<Wage> wages) {
+        wages.stream()
+                .filter(this::isUnknown)
+                .collect(Collectors.groupingBy(
+                        wage -> new Group(wage.getPayRunId(), wage.getCreatedAtMs() / TIME_BUCKET_MS),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .forEach((group, members) -> addFile(group.payRunId(), members));
+    }
+
+    private boolean isUnknown(Wage wage) {
+        Claims manifest = index.readManifest(wage.getClaim().getIdempotencyKey());
+        boolean isInRun =
+                index.streamRunClaims(manifest, wage.getPayRunId()).findAny().isPresent();
+        // Without a destination, any admitted claim of the key is more exact.
+        boolean isAdmitted = wage.getClaim().getDestinationHash().isEmpty()
+                ? manifest.live().stream().anyMatch(book::isAdmitted)
+                : index.findAdmitted(manifest, wage.getClaim()).isPresent();
+        return !isAdmitted || (!wage.getPayRunId().isEmpty() && !isInRun);
+    }
+
+    private WageClaim locateClaim(Wage wage) {
+        if (!wage.getClaim().getDestinationHash().isEmpty()) {
+            return wage.getClaim();
+        }
+        book.updateEmployer(employer -> employer.setHasAccountClaims(true));
+        return WageClaims.locateByAccount(wage.getClaim());
+    }
+
+    /** If only some of the claims commit, the next import adds the others in another file. */
+    private void addFile(String payRunId, List<Wage> wages) {
+        StoredRunFiles run = book.getRun(payRunId);
+        PayFileDeclaration.Builder declaration = PayFileDeclaration.newBuilder().setPayRunId(payRunId);
+        if (run.hasPeriod()) {
+            declaration.setPeriod(run.getPeriod());
+        }
+        long fileNumber = book.createFile(
+                        declaration.build(),
+                        Origin.REBUILT,
+                        context.environment().createRandomId(),
+                        context.getWallClockMs())
+                .getId()
+                .getNumber();
+        List<WageClaim> claims = wages.stream().map(this::locateClaim).toList();
+        book.addPage(fileNumber, 0, claims);
+        book.putFile(book.getFile(fileNumber).toBuilder()
+                .setState(State.ADMITTED)
+                .setReleasedAtMs(
+                        wages.stream().mapToLong(Wage::getCreatedAtMs).max().orElseThrow())
+                .setPreviousFileNumber(run.getLastFileNumber()));
+        book.updateRun(
+                payRunId,
+                changed -> changed.setLastFileNumber(fileNumber)
+                        .setIsControlled(run.getIsControlled()
+                                && wages.stream()
+                                        .allMatch(wage -> wage.getClaim().getIsMatched())));
+        claims.forEach(
+                claim -> addClaim(claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
+    }
+
+    private void addClaim(WageClaim claim, String payRunId) {
+        Claims manifest = index.readManifest(claim.getIdempotencyKey());
+        if (index.streamRunClaims(manifest, payRunId).findAny().isEmpty()) {
+            book.updateRun(payRunId, run -> run.setKeyCount(run.getKeyCount() + 1));
+        }
+        index.addPermanent(manifest, claim);
+        index.addWage(index.readCandidates(claim), claim);
+        book.getRows().allowCommit();
+    }
+}

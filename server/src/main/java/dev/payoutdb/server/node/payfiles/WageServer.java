@@ -1,0 +1,190 @@
+package dev.payoutdb.server.node.payfiles;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PayRunKeys;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.ClaimFence;
+import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.PayRunClosure;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageQuery;
+import dev.payoutdb.core.proto.WageQuery.Lookup;
+import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
+import dev.payoutdb.core.proto.WageReply;
+import dev.payoutdb.core.proto.WageReply.Wage;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReadAhead;
+import dev.payoutdb.server.node.state.ReplacementRules;
+import dev.payoutdb.server.node.state.ShardOperation;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.store.CreationTimeIndex.PositionRange;
+import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.writes.WriteHandler;
+import dev.payoutdb.server.protocol.Scope;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Answers the home shards' questions about this shard's payouts. */
+public final class WageServer {
+    private static final int SCAN_PAGE_SIZE = 1_000;
+
+    /** Bounds the payouts of one chain in a reply. The newest are kept. */
+    private static final int MAX_CHAIN_LENGTH = 16;
+
+    private final ShardContext context;
+    private final Scope scope;
+    private final CommitLog commitLog;
+    private final WriteHandler writes;
+    private final ShardState state;
+
+    public WageServer(ShardContext context, Scope scope, CommitLog commitLog, WriteHandler writes) {
+        this.context = context;
+        this.scope = scope;
+        this.commitLog = commitLog;
+        this.writes = writes;
+        state = context.getState();
+    }
+
+    /** Fences the lost admissions first, so that no payout that relies on one can commit behind a scan. */
+    public void receiveQuery(String peer, Envelope envelope) {
+        WageQuery query = envelope.getWageQuery();
+        if (!hasEveryPayout(state) || commitLog.isOverloaded()) {
+            return;
+        }
+        writes.fenceClaims(ClaimFence.newBuilder()
+                .setClaimShard(query.getHomeShard())
+                .setMinimumEpoch(query.getMinimumEpoch())
+                .build());
+        commitLog.confirmEpoch(() -> commitLog.awaitAllApplied(() -> {
+            List<IndexEntry> entries = query.hasScanPayouts() ? listEntries(query.getScanPayouts()) : List.of();
+            List<String> keys = Stream.concat(
+                            entries.stream().map(IndexEntry::idempotencyKey),
+                            query.getLookupsList().stream().map(Lookup::getIdempotencyKey))
+                    .toList();
+            ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
+                if (hasEveryPayout(state)) {
+                    context.send(peer, Protos.createReply(envelope).setWageReply(answerQuery(query, entries)));
+                }
+            }));
+        }));
+    }
+
+    /** Returns false while a payout that the state lacks may have been paid. */
+    static boolean hasEveryPayout(ShardState state) {
+        return state.permits(ShardOperation.READ_ROWS) && state.permits(ShardOperation.WRITE_NEW_KEY);
+    }
+
+    private WageReply.Builder answerQuery(WageQuery query, List<IndexEntry> entries) {
+        WageReply.Builder reply = WageReply.newBuilder();
+        query.getLookupsList().forEach(lookup -> reply.addResults(lookUp(lookup)));
+        if (query.hasScanRuns()) {
+            addRuns(query.getScanRuns(), reply);
+        }
+        entries.stream()
+                .map(entry -> state.getPayoutView(entry.idempotencyKey()))
+                .filter(payout -> isSelected(payout, query.getScanPayouts()))
+                .forEach(payout -> reply.addWages(createWage(payout)));
+        return entries.isEmpty()
+                ? reply
+                : reply.setNextPosition(entries.getLast().position());
+    }
+
+    private WageReply.Result.Builder lookUp(Lookup lookup) {
+        WageReply.Result.Builder result = WageReply.Result.newBuilder();
+        if (lookup.getSubject() == Subject.MANIFEST_KEY) {
+            return result.setFound(state.getManifests().containsKey(lookup.getPayRunId(), lookup.getIdempotencyKey()));
+        }
+        StoredPayoutOrBuilder payout = state.findPayoutView(lookup.getIdempotencyKey());
+        StoredPayRun run = lookup.getSubject() == Subject.CHAIN && payout == null
+                ? state.getPayRuns().findPayRun(lookup.getPayRunId())
+                : null;
+        if (payout == null || !payout.getEvidence().getAccountId().equals(lookup.getAccountId())) {
+            // A key of another account can never pay this one.
+            return result.setIsRunCancelled(payout != null || (run != null && run.hasCancelledBy()));
+        }
+        result.setFound(true);
+        if (lookup.getSubject() == Subject.CHAIN) {
+            StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, payout);
+            ReplacementRules.findRefusal(
+                            state, state.getPayout(last.getEvidence().getIdempotencyKey()), lookup.getReplacementKey())
+                    .ifPresent(result::setRefusal);
+            StoredPayoutOrBuilder member = last;
+            while (member != null && result.getChainCount() < MAX_CHAIN_LENGTH) {
+                result.addChain(0, createWage(member));
+                member = state.findReplacedPayout(member.getEvidence());
+            }
+        }
+        return result;
+    }
+
+    private List<IndexEntry> listEntries(WageQuery.PayoutScan scan) {
+        if (!scan.getPayRunId().isEmpty()) {
+            return state.getPayRuns().scanPayouts(scan.getPayRunId(), scan.getAfterPosition(), SCAN_PAGE_SIZE);
+        }
+        return state.getHistoryIndexes()
+                .getCreationTimes()
+                .narrowRange(
+                        new PositionRange(
+                                scan.getAfterPosition(), state.getApplied().getPosition()),
+                        scan.getSinceMs(),
+                        Long.MAX_VALUE)
+                .map(range -> state.scanPositions(range.afterPosition(), range.throughPosition(), SCAN_PAGE_SIZE))
+                .orElse(List.of());
+    }
+
+    private boolean isSelected(StoredPayoutOrBuilder payout, WageQuery.PayoutScan scan) {
+        boolean isInNoRun = payout.getEvidence().getPayRunId().isEmpty() && !state.isPayRunUnknown(payout);
+        return payout.getCreatedAtMs() >= (isInNoRun ? scan.getWithoutRunSinceMs() : scan.getSinceMs());
+    }
+
+    /** An unresolved payout has no body, and so no known destination. */
+    private static Wage createWage(StoredPayoutOrBuilder payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        PayoutRequest.Builder request = Protos.parse(PayoutRequest.parser(), payout.getBody()).toBuilder()
+                .setIdempotencyKey(evidence.getIdempotencyKey())
+                .setAccountId(evidence.getAccountId())
+                .setAmountMinor(evidence.getAmountMinor())
+                .setCurrency(evidence.getCurrency())
+                .setReplaces(evidence.getReplaces());
+        String split = evidence.getSplit().isEmpty()
+                ? PayRunKeys.parseSplit(evidence.getIdempotencyKey(), evidence.getPayRunId(), evidence.getAccountId())
+                : evidence.getSplit();
+        WageClaim.Builder claim = WageClaims.create(request.build(), split).toBuilder()
+                .setIsMatched(!evidence.getReplaces().isEmpty());
+        return Wage.newBuilder()
+                .setClaim(request.hasDestination() ? claim : claim.clearDestinationHash())
+                .setPayRunId(evidence.getPayRunId())
+                .setCreatedAtMs(payout.getCreatedAtMs())
+                .build();
+    }
+
+    /** Lists the runs of which a scan of the recent payouts does not tell everything. */
+    private void addRuns(WageQuery.RunScan scan, WageReply.Builder reply) {
+        List<String> payRunIds = state.getPayRuns().scanPayRunIds(scan.getAfterPayRunId(), WageClaims.PAGE_ROW_COUNT);
+        for (String payRunId : payRunIds) {
+            StoredPayRun stored = requireNonNull(state.getPayRuns().findPayRun(payRunId));
+            WageReply.Run.Builder run = WageReply.Run.newBuilder()
+                    .setPayRunId(payRunId)
+                    .setHasUnlistedKeys(state.getPayRuns().scanPayouts(payRunId, 0, 1).stream()
+                            .anyMatch(first ->
+                                    state.getPayoutView(first.idempotencyKey()).getCreatedAtMs() < scan.getSinceMs()))
+                    .addAllClosures(Lists.transform(stored.getClosuresList(), PayRunClosure::getCorrectedBy));
+            if (stored.hasCancelledBy()) {
+                reply.addRuns(run.setCancelledBy(stored.getCancelledBy()));
+            } else if (run.getHasUnlistedKeys()) {
+                reply.addRuns(run);
+            }
+        }
+        if (!payRunIds.isEmpty()) {
+            reply.setNextPayRunId(payRunIds.getLast());
+        }
+    }
+}

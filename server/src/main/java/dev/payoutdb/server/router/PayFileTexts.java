@@ -1,0 +1,52 @@
+package dev.payoutdb.server.router;
+
+import dev.payoutdb.core.proto.PayFileFinding;
+import dev.payoutdb.core.proto.PayFileId;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The text forms of a file's ID and of its findings. */
+public final class PayFileTexts {
+    private static final Pattern FILE_ID = Pattern.compile("([1-9]\\d{0,17})-([0-9a-f]{16})");
+
+    private PayFileTexts() {}
+
+    public static String formatFileId(PayFileId id) {
+        return id.getNumber() + "-" + HexFormat.of().toHexDigits(id.getNonce());
+    }
+
+    public static Optional<PayFileId> parseFileId(String text) {
+        return Optional.of(FILE_ID.matcher(text))
+                .filter(Matcher::matches)
+                .map(match -> PayFileId.newBuilder()
+                        .setNumber(Long.parseLong(match.group(1)))
+                        .setNonce(HexFormat.fromHexDigitsToLong(match.group(2)))
+                        .build());
+    }
+
+    public static String describeFinding(PayFileFinding finding) {
+        String earlier = finding.getEarlier().getIdempotencyKey()
+                + (finding.getIsSameFile()
+                        ? " in the same file"
+                        : finding.getEarlierPayRunId().isEmpty()
+                                ? ", which is in no pay run"
+                                : " in the pay run " + finding.getEarlierPayRunId());
+        String key = finding.getIdempotencyKey();
+        return switch (finding.getKind()) {
+            case REPEATED_WAGE, UNRECOGNIZED ->
+                "%s may repeat the wage that goes to the same destination as %s.".formatted(key, earlier);
+            case CHANGED_RUN -> "%s is new to a pay run that already has other keys.".formatted(key);
+            case RESPELLED_KEY ->
+                "%s has the destination, and another spelling of the key, of %s.".formatted(key, earlier);
+            case CANCELLED_RUN ->
+                !finding.hasEarlier()
+                        ? "%s has the account and the split of no row in the corrected pay run %s."
+                                .formatted(key, finding.getEarlierPayRunId())
+                        : "%s may be a wage of a cancelled pay run, and replaces none: compare it with %s."
+                                .formatted(key, earlier);
+            case TOO_LATE -> "%s cannot correct %s. %s".formatted(key, earlier, finding.getCause());
+        };
+    }
+}

@@ -1,0 +1,169 @@
+package dev.payoutdb.server.router;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.NewPayoutRules;
+import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.Blocker;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileReply.RunAdmission;
+import dev.payoutdb.core.proto.PayFileRequest;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.WriteAdmission;
+import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Has the home shard match one request's payouts of pay runs with admitted files, before any of them is written. */
+final class PayoutAdmission {
+    /**
+     * A payout that is ready to be written.
+     *
+     * @param submission with the {@code replaces} that the home shard chose
+     * @param refusal why it may not create a payout. Unless a retry can help, it may still replay a stored one.
+     */
+    record Verdict(
+            PayoutSubmission submission,
+            @Nullable WriteAdmission admission,
+            @Nullable RouterError refusal) {}
+
+    private final Environment environment;
+    private final ControlClient control;
+    private final WriteDispatcher writes;
+    private final int homeShard;
+    private final List<Verdict> verdicts;
+    private final SequencedMap<String, List<Integer>> indexesByRun = new LinkedHashMap<>();
+
+    PayoutAdmission(
+            Environment environment, ControlClient control, WriteDispatcher writes, List<PayoutSubmission> payouts) {
+        this.environment = environment;
+        this.control = control;
+        this.writes = writes;
+        homeShard = environment.getTopology().getShardMap().getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+        verdicts = new ArrayList<>(payouts.size());
+        for (PayoutSubmission payout : payouts) {
+            RouterError refusal = findCreationRefusal(payout.request());
+            if (refusal == null && !payout.payRunId().isEmpty()) {
+                indexesByRun
+                        .computeIfAbsent(payout.payRunId(), _ -> new ArrayList<>())
+                        .add(verdicts.size());
+            }
+            verdicts.add(new Verdict(payout, null, refusal));
+        }
+    }
+
+    private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
+        try {
+            NewPayoutRules.validate(request, environment.getSetting(Setting.MAX_AMOUNT_USD));
+            return null;
+        } catch (InvalidPayoutException e) {
+            return RouterError.create(ErrorCode.INVALID_REQUEST, requireNonNull(e.getMessage()), e.getField());
+        }
+    }
+
+    /** Calls {@code callback} with a verdict for each payout, at once if none has a run. */
+    void start(boolean allowsRepeatedWages, Consumer<List<Verdict>> callback) {
+        Blocker blocker = indexesByRun.isEmpty() ? Blocker.NO_BLOCKER : writes.getWriteBlocker(homeShard);
+        // During the restore check, the home shard still knows the rows of earlier files.
+        if (!indexesByRun.isEmpty() && writes.outages.isDown(homeShard) && blocker != Blocker.RESTORE_CHECK_PENDING) {
+            refuseAll(
+                    createUnavailable(writes.outages.describeOutage(homeShard)).withBlocker(blocker));
+        }
+        if (indexesByRun.isEmpty()) {
+            callback.accept(verdicts);
+            return;
+        }
+        control.sendToPrimary(
+                homeShard,
+                createRequest(allowsRepeatedWages),
+                environment.getSetting(Setting.WRITE_TIMEOUT_MS),
+                result -> {
+                    switch (result) {
+                        case Result.Success<AdminReply>(AdminReply reply) -> receiveReply(reply.getPayFile());
+                        case Result.Failure<AdminReply>(RouterError error) ->
+                            refuseAll(createUnavailable(error.message()).withBlocker(error.blocker()));
+                    }
+                    callback.accept(verdicts);
+                });
+    }
+
+    private AdminRequest createRequest(boolean allowsRepeatedWages) {
+        PayFileRequest.Admission.Builder admission = PayFileRequest.Admission.newBuilder()
+                .setAllowRepeatedWages(allowsRepeatedWages)
+                .setSubmittedBy(verdicts.getFirst().submission().submittedBy());
+        indexesByRun.forEach((payRunId, indexes) -> {
+            PayFileRequest.RunRows.Builder run = admission.addRunsBuilder().setPayRunId(payRunId);
+            for (int index : indexes) {
+                PayoutSubmission payout = verdicts.get(index).submission();
+                run.addRows(WageClaims.create(payout.request(), payout.split()));
+            }
+        });
+        return AdminRequest.newBuilder()
+                .setPayFile(PayFileRequest.newBuilder()
+                        .setEmployer(WageClaims.DEFAULT_EMPLOYER)
+                        .setAdmit(admission))
+                .build();
+    }
+
+    private void receiveReply(PayFileReply reply) {
+        if (reply.getAdmissionsCount() != indexesByRun.size()) {
+            refuseAll(createUnavailable(reply.getError().getMessage()));
+            return;
+        }
+        Iterator<RunAdmission> runs = reply.getAdmissionsList().iterator();
+        indexesByRun.values().forEach(indexes -> applyVerdict(runs.next(), indexes, reply.getEpoch()));
+    }
+
+    private void applyVerdict(RunAdmission run, List<Integer> indexes, long epoch) {
+        WriteAdmission.Builder builder =
+                WriteAdmission.newBuilder().setHomeShard(homeShard).setEpoch(epoch);
+        WriteAdmission admission =
+                (run.hasCancelledBy() ? builder.setCancelledBy(run.getCancelledBy()) : builder).build();
+        for (int rowIndex = 0; rowIndex < indexes.size(); rowIndex++) {
+            PayoutSubmission payout = verdicts.get(indexes.get(rowIndex)).submission();
+            String replaces = run.getReplacesByIndexOrDefault(rowIndex, "");
+            verdicts.set(
+                    indexes.get(rowIndex),
+                    new Verdict(replaces.isEmpty() ? payout : payout.withReplaces(replaces), admission, null));
+        }
+        if (run.getRefusedIndexesCount() > 0) {
+            RouterError refusal = run.hasError()
+                    ? createUnavailable(run.getError().getMessage())
+                    : RouterError.createFileRefusal(
+                            run.getRefusedFile(),
+                            "No new payout of this request and pay run was stored, because the run has findings. %s If these are new wages, send allow_repeated_wages, or declare the run's whole file and confirm it."
+                                    .formatted(
+                                            run.hasFirstFinding()
+                                                    ? PayFileTexts.describeFinding(run.getFirstFinding())
+                                                    : "They have expired."));
+            run.getRefusedIndexesList().forEach(rowIndex -> refuse(indexes.get(rowIndex), refusal));
+        }
+    }
+
+    private RouterError createUnavailable(String cause) {
+        return RouterError.createRefusal(
+                ErrorCode.SHARD_UNAVAILABLE,
+                "A payout of a pay run needs the home shard %d. %s".formatted(homeShard, cause),
+                false,
+                environment.random());
+    }
+
+    private void refuseAll(RouterError refusal) {
+        indexesByRun.values().forEach(indexes -> indexes.forEach(index -> refuse(index, refusal)));
+        indexesByRun.clear();
+    }
+
+    private void refuse(int index, RouterError refusal) {
+        verdicts.set(index, new Verdict(verdicts.get(index).submission(), null, refusal));
+    }
+}

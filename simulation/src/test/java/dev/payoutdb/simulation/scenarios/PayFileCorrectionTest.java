@@ -1,0 +1,195 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
+import dev.payoutdb.simulation.workload.Results;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Cancelled runs, and the files that correct them. */
+class PayFileCorrectionTest extends PayFileScenario {
+    @Test
+    void refusesAnUndeclaredCorrectionAtAnyAmountAndAgeUntilTheRunIsClosed() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+        advanceClocks(60 * DAY_MS);
+        cluster.runFor(61_000);
+
+        assertFindings(
+                tryPay(
+                        declareRun("march").setAllowRepeatedWages(true),
+                        ANN.withAccountId("rekeyed").withAmount(1)),
+                Kind.CANCELLED_RUN);
+        closeRun("january", "");
+        pay(declareRun("march"), ANN, BOB);
+    }
+
+    @Test
+    void paysAStoppedWageAsItsReplacementAndRefusesATooLateOne() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+
+        Outcome tooLate = tryPay(declareCorrection("v2", "january"), ANN.withAmount(1), BOB.withAmount(2));
+        assertFindings(tooLate, Kind.TOO_LATE);
+        assertThat(tooLate.getConfirmation()).isEmpty();
+
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+        assertThat(readPayout(BOB.deriveKey("v2")).getEvidence().getReplaces()).isEqualTo(BOB.deriveKey("january"));
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.TOO_LATE);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void takesEveryLaterFileOfACorrectionForACorrection() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB, CYD);
+        pay(declareCorrection("v2", "january"), BOB);
+        closeRun("january", "v2");
+
+        assertFindings(tryPay(declareRun("v2").setAddRows(true), BOB, ANN.withAmount(1)), Kind.TOO_LATE);
+        List<Result<WrittenPayout>> results = awaitResult(
+                onResults -> createSession().submitFileRows(createRows("v2", List.of(CYD)), true, onResults));
+
+        assertThat(Results.findValue(results.getFirst())
+                        .orElseThrow()
+                        .payout()
+                        .getEvidence()
+                        .getReplaces())
+                .isEqualTo(CYD.deriveKey("january"));
+        assertPaymentCount(1, ANN, BOB, CYD);
+    }
+
+    @Test
+    void comparesAFileOfARunThatWasCancelledBeforeIt() {
+        startPayroll(1);
+        pay(declareRun("january"), ANN, BOB);
+        cancelRun("retry");
+
+        assertFindings(tryPay(declareRun("retry"), ANN.withAmount(1), BOB), Kind.REPEATED_WAGE);
+    }
+
+    @Test
+    void paysOneOfTwoAdmittedCorrections() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+        admit(declareCorrection("v2", "january"), BOB.withAmount(2));
+
+        pay(declareCorrection("v3", "january"), BOB.withAmount(3));
+
+        assertError(
+                tryPay(declareCorrection("v2", "january"), BOB.withAmount(2))
+                        .results()
+                        .getFirst(),
+                ErrorCode.INVALID_REQUEST);
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void correctsARowWithoutAPayoutOnce() {
+        startPayroll(1);
+        admit(declareRun("january"), BOB);
+        cancelRun("january");
+
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        pay(declareRun("january"), BOB);
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void asksAboutACorrectedRowWithAnotherAccountOrAnotherRowsDestination() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+
+        assertFindings(
+                tryPay(
+                        declareCorrection("v2", "january"),
+                        ANN.withAccountId("new").withAccountNumber("5550199")),
+                Kind.CANCELLED_RUN);
+        assertFindings(
+                tryPay(
+                        declareCorrection("v2", "january"),
+                        ANN.withAccountId(BOB.accountId()).withAmount(1)),
+                Kind.CANCELLED_RUN);
+        pay(declareCorrection("v2", "january"), BOB.withAccountNumber("5550199"));
+    }
+
+    @Test
+    void matchesOneRowOfAFileWithEachStoppedWage() {
+        startPayroll(1);
+        admit(declareRun("january"), BOB);
+        cancelRun("january");
+
+        assertFindings(
+                runClient(createClient(
+                        declareCorrection("v2", "january"),
+                        List.of(
+                                BOB.withAmount(2).createRow("v2", "slip-a"),
+                                BOB.withAmount(3).createRow("v2", "slip-b")))),
+                Kind.CANCELLED_RUN);
+    }
+
+    @Test
+    void reopensTheFirstRunWhenItsCorrectionIsCancelled() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+        setOutboxesPaused(true);
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+        closeRun("january", "v2");
+        cancelRun("v2");
+        setOutboxesPaused(false);
+
+        assertFindings(tryPay(declareRun("v3"), ANN.withAmount(3)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("v3", "v2"), ANN.withAmount(3), BOB.withAmount(3)), Kind.TOO_LATE);
+        pay(declareCorrection("v3", "v2"), BOB.withAmount(3));
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void stopsARerunOnAShardThatMissedTheCancellation() {
+        startPayroll(1);
+        admit(declareRun("january"), BOB);
+        cancelRun("january", HOME_SHARD);
+        assertFindings(tryPay(declareCorrection("v2", "january"), BOB.withAmount(2)), Kind.TOO_LATE);
+
+        pay(declareRun("january"), BOB);
+
+        assertPaymentCount(0, BOB);
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void refusesACorrectionWhileTheHomeShardLacksTheCancellation() {
+        startPayroll(1);
+        admit(declareRun("january"), BOB);
+        cancelRun("january", OTHER_SHARD);
+
+        assertThat(tryPay(declareCorrection("v2", "january"), BOB)
+                        .reply()
+                        .getError()
+                        .getField())
+                .isEqualTo("corrects");
+    }
+
+    @Test
+    void acceptsAnExplicitReplacementBesideItsOriginal() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+
+        Outcome outcome = runClient(createClient(
+                declareRun("repayment"),
+                List.of(BOB.createRow("repayment", "again").withReplaces(BOB.deriveKey("january")))));
+
+        assertThat(outcome.countCommittedRows())
+                .as("committed rows of %s", outcome)
+                .isOne();
+    }
+}

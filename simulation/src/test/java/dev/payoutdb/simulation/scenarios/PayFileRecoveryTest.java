@@ -1,0 +1,179 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.history.ShardHistory;
+import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.workload.PayFileClient;
+import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Files during an outage, a failover and a data loss of the home shard. */
+class PayFileRecoveryTest extends PayFileScenario {
+    @SeededTest
+    void failsNoRequestInAFailoverOfTheHomeShard(long seed) {
+        startPayroll(seed);
+        List<Result<WrittenPayout>> results = new ArrayList<>();
+        List<Wage> wages = createWages("w", 60);
+
+        for (Wage wage : wages) {
+            createSession().submitFileRows(createRows("january", List.of(wage)), false, results::addAll);
+            cluster.runFor(40);
+            if (wage.equals(wages.get(10))) {
+                cluster.getPrimary(HOME_SHARD).crashSilently();
+            }
+        }
+
+        runUntil("every write is answered", () -> results.size() == wages.size());
+        assertThat(results).allMatch(Result.Success.class::isInstance);
+    }
+
+    @SeededTest
+    void repeatsASealThatAFailoverInterrupted(long seed) {
+        startPayroll(seed);
+        List<PayoutSubmission> rows = createRows("january", createWages("w", 3_000));
+        PayFileClient client = createClient(declareRun("january"), rows).killAfterRows(0);
+        this.<Boolean>awaitResult(onUploaded -> client.uploadFile(() -> onUploaded.accept(true), _ -> {}));
+        List<Outcome> outcomes = new ArrayList<>();
+        ShardHistory history = cluster.getMonitor().getHistory(HOME_SHARD);
+        long uploadedPosition = history.getCommittedPosition();
+        client.sealAndSubmit(outcomes::add);
+        runUntil("the first claims are committed", () -> history.getCommittedPosition() > uploadedPosition + 1);
+
+        cluster.getPrimary(HOME_SHARD).crash();
+
+        runUntil("the seal is decided", () -> !outcomes.isEmpty());
+        assertThat(outcomes.getFirst().isAdmitted()).isTrue();
+        assertFindings(tryPay(declareRun("retry"), createWages("w", 1).getFirst()), Kind.REPEATED_WAGE);
+    }
+
+    @Test
+    void paysWithoutARunWhileTheHomeShardIsDown() {
+        startPayroll(1);
+        cluster.getNodes(HOME_SHARD).forEach(Machine::crash);
+        cluster.runFor(OBSERVATION_MS);
+
+        awaitReceipts(List.of(write(createSession(), clients.createRequest(OTHER_SHARD, OTHER_SHARD))));
+        assertRefused(submitRows("january", BOB).getFirst());
+    }
+
+    @Test
+    void admitsAFileWhileAnotherShardIsDown() {
+        startPayroll(1);
+        pay(declareRun("january"), ANN, BOB);
+        cluster.getNodes(OTHER_SHARD).forEach(Machine::crash);
+
+        admit(declareRun("bonus"), ANN.withAmount(1), BOB.withAmount(1));
+    }
+
+    @SeededTest
+    void refusesARepetitionOfAPartlyPaidFileAfterARestore(long seed) {
+        startPayroll(seed);
+        cluster.runFor(3_000);
+        List<ShardBackup> backups = cluster.getShards().stream()
+                .map(shard -> ShardBackup.create(cluster.getPrimary(shard)))
+                .toList();
+        runClient(createClient(declareRun("january"), BOB, ANN).killAfterRows(1));
+        awaitState(BOB.deriveKey("january"), PayoutState.PAID);
+
+        ShardBackup.restoreCluster(cluster, backups);
+        cluster.healAll();
+        runUntil(
+                "every shard is restored",
+                () -> cluster.getShards().stream()
+                        .allMatch(shard -> cluster.getModel(shard).getEpoch() > 1));
+        confirmAndSignOff();
+
+        assertFindings(tryPay(declareRun("retry"), BOB.withAmount(1), ANN), Kind.REPEATED_WAGE);
+        pay(declareRun("january"), BOB, ANN);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @SeededTest
+    void finishesALostFileWithoutAddRows(long seed) {
+        startLosingHomeRecords(seed);
+        runClient(createClient(declareRun("january"), BOB, ANN).killAfterRows(1));
+
+        recoverHomeShard();
+
+        assertFindings(tryPay(declareRun("january"), ANN), Kind.CHANGED_RUN);
+        pay(declareRun("january"), BOB, ANN);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @SeededTest
+    void rebuildsALostCancellationAndItsCorrection(long seed) {
+        startLosingHomeRecords(seed);
+        cancelPartlyPaidRun("january", CYD, BOB.withSplit("net"));
+        pay(declareCorrection("v2", "january"), BOB.withSplit("net").withAmount(2));
+
+        recoverHomeShard();
+
+        assertFindings(tryPay(declareRun("v3").setAllowRepeatedWages(true), CYD.withAmount(3)), Kind.CANCELLED_RUN);
+        pay(declareCorrection("v2", "january"), BOB.withSplit("net").withAmount(2));
+        assertThat(tryPay(declareCorrection("v3", "january"), BOB.withSplit("net"))
+                        .listKinds())
+                .contains(Kind.TOO_LATE);
+        assertPaymentCount(1, BOB, CYD);
+    }
+
+    @SeededTest
+    void refusesADelayedWriteWhoseAdmissionIsLost(long seed) {
+        startLosingHomeRecords(seed);
+        String key = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "slip-" + number)
+                .filter(candidate -> SHARD_MAP.getClaimShard(candidate) == OTHER_SHARD)
+                .findFirst()
+                .orElseThrow();
+        List<Packet> writes = recordPackets(packet -> packet.hasKind(MessageCase.WRITE_REQUEST));
+        PacketFilter delay = network.dropPackets(packet -> packet.hasKind(MessageCase.WRITE_REQUEST));
+        runClient(createClient(declareRun("january"), List.of(BOB.createRow("january", key))));
+        Packet delayedWrite = writes.getFirst();
+        delay.remove();
+
+        recoverHomeShard();
+        pay(declareRun("retry"), BOB);
+        network.route(delayedWrite);
+
+        assertPaymentCount(1, BOB);
+    }
+
+    /** From now on, only the home shard's primary and the witnesses get that shard's records. */
+    private void startLosingHomeRecords(long seed) {
+        startPayroll(seed, new ClusterConfig().setOneRegionWitnesses());
+        network.dropPackets(
+                packet -> packet.isReplication() && packet.envelope().getShard() == HOME_SHARD);
+    }
+
+    /** Forces a failover of the home shard alone, to witnesses that lack its last records. */
+    private void recoverHomeShard() {
+        cluster.runFor(1_000);
+        Machine target = cluster.getNodes(HOME_SHARD).get(1);
+        network.dropPackets(packet -> packet.envelope().getShard() == HOME_SHARD
+                && Stream.of(packet.source(), packet.destination())
+                        .anyMatch(name ->
+                                getMachine(name).getSpec().witnessGroup().equals(ClusterConfig.MAIN_WITNESS_GROUP)
+                                        && getMachine(name).getSpec().kind() == ProcessKind.WITNESS));
+        cluster.getPrimary(HOME_SHARD).destroy();
+        cluster.runFor(3_000);
+        operator.forceFailover(target, ClusterConfig.SPARE_WITNESS_GROUP);
+        runUntil("the forced epoch starts", () -> cluster.getModel(HOME_SHARD).getEpoch() > 1);
+        runUntil("the bank holds no request", bank::isSettled);
+        confirmAndSignOff(HOME_SHARD);
+    }
+}
