@@ -107,11 +107,11 @@ class IncidentIT extends AbstractCommandTest {
                 .contains("0 resolved, 3 failed");
         runCommand(0, "uncertain", "list");
         Path mixed = Files.writeString(directory.resolve("mixed.csv"), HEADER + """
-                again,w0,10.01,USD,011000015,000123,Worker,7x-0
-                7x-1,w1,10.01,USD,011000015,000123,Worker,
-                7x-2,w2,99.00,USD,011000015,000123,Worker,
-                orphan,w9,10.01,USD,011000015,000123,Worker,absent
-                """);
+                again,w0,10.01,USD,011000015,%1$d00,Worker,7x-0
+                7x-1,w1,10.01,USD,011000015,%1$d01,Worker,
+                7x-2,w2,99.00,USD,011000015,%1$d02,Worker,
+                orphan,w9,10.01,USD,011000015,%1$d09,Worker,absent
+                """.formatted(getAccountPrefix("7x")));
         assertThat(runCommand(4, "pay", mixed.toString()).output())
                 .contains("1 new, 1 replayed, 1 conflicting, 1 rejected");
         awaitShard(shard ->
@@ -210,10 +210,16 @@ class IncidentIT extends AbstractCommandTest {
 
     private String writePayroll(String name, int rowCount) throws IOException {
         String rows = IntStream.range(0, rowCount)
-                .mapToObj(index -> "%s-%d,w%d,10.01,USD,011000015,000123,Worker,\n".formatted(name, index, index))
+                .mapToObj(index -> "%1$s-%2$d,w%2$d,10.01,USD,011000015,%3$d0%2$d,Worker,\n"
+                        .formatted(name, index, getAccountPrefix(name)))
                 .collect(Collectors.joining());
         return Files.writeString(directory.resolve(name + ".csv"), HEADER + rows)
                 .toString();
+    }
+
+    /** Each file pays other bank accounts, so that none repeats another's wages. */
+    private static int getAccountPrefix(String fileName) {
+        return fileName.hashCode() & 0xFFFF;
     }
 
     private void callProvider(String method, String path, String body) throws Exception {

@@ -3,10 +3,17 @@ package dev.payoutdb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.client.PayFileClient;
+import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.Finding;
 import dev.payoutdb.client.model.Outcome;
+import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.session.SessionToken;
@@ -14,147 +21,286 @@ import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class InputRulesIT extends AbstractCommandTest {
-    private static final String HEADER =
-            "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n";
+/** A file that repeats a wage is refused as a whole, and an ordinary payroll is not. */
+class InputRulesIT extends AbstractPayFileTest {
+    private static final String KEYLESS_HEADER = "account_id,amount,currency,routing_number,account_number,holder_name";
 
-    @Test
-    void refusesInputThatWouldPayWrongly() throws IOException {
-        startCluster(createOptions(), "east");
-        checkRefusalLeavesKeyUnused();
-        checkFutureTokens();
-        checkOtherSpellingOfPaidKey();
-        checkRewrittenAccountId();
-        checkRewrittenKeys();
-        checkAddedRows();
-        checkFileThatLaterFileHasPaid();
-        checkKeyBuiltFromRewrittenAccountId();
-        checkRewrittenKeyOfOldPayout();
-        checkUnmappedKeyColumn();
-        checkMarkedReplacedKey();
-        checkAddedRowBesideReplacement();
-        checkFileInCapitals();
+    @ParameterizedTest
+    @CsvSource({
+        "--pay-run=~january,--pay-run=~january-retry",
+        "--pay-run=~january,--batch-size=1",
+        "--batch-size=1,--pay-run=~january",
+        "--batch-size=1,--batch-size=1"
+    })
+    void refusesPaidFileUnderOtherKeysWithOrWithoutARun(String firstOption, String secondOption) {
+        payRows(0, "first-1,w1,9.50 first-2,w2,8.00", firstOption);
+        assertRefusal("repeated_wage", "~first-1", "again-2,w2,8.25 again-1,renamed@w1,9.50", secondOption);
+        assertThat(payRows(0, "first-2,w2,8.00 first-1,w1,9.50", firstOption).output())
+                .contains("0 new, 2 replayed");
+        assertWages("w1=9.50 w2=8.00");
     }
 
     @Test
-    void refusesRepeatedWagesAnywhereInALongFile() throws IOException {
-        startCluster(createOptions(), "east");
-        checkRetypedKeyAfterTheSample();
-        checkTooLateRowsOfCancelledRun();
-        checkCancelledRunThatStoppedNothing();
-    }
+    void namesTheRowTheEarlierRunAndTheConfirmation() throws IOException {
+        String path = writeFile("January\n" + KEYLESS_HEADER + "\n\n~w1,9.50,USD,011000015,777001,Bo\n");
+        runCommand(0, "pay", path, "--pay-run=~january");
+        String errorOutput = runCommand(5, "pay", path, "--pay-run=~retry").errorOutput();
+        assertThat(errorOutput)
+                .contains("row 4: repeated_wage", expandPrefix("~january"), "Nothing was sent", "--period");
 
-    @Test
-    @ExpectedToFail(
-            value = "A file under a mistaken run ID equals the next period's equal wages",
-            withExceptions = AssertionError.class)
-    void refusesPaidFileUnderAnotherRunId() throws IOException {
-        startCluster(createOptions(), "east");
-        String path = writeKeylessPayroll("w1,9.50,USD,011000015,777,Bo\n");
-        runCommand(0, "pay", path, "--pay-run=january");
-        runCommand(5, "pay", path, "--pay-run=january-retry");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A shard does not check a submission against the manifest's version",
-            withExceptions = AssertionError.class)
-    void paysWorkerOnceIfStalledSubmissionArrivesAfterAddedRow() throws IOException {
-        startCluster(createOptions(), "east");
-        client.openSession().openPayRun("may").registerKeys(List.of("may:00533"), false);
-        runCommand(
-                "pay",
-                writeKeylessPayroll("533,9.50,USD,011000015,000123456789,Zoë Example\n"),
-                "--pay-run=may",
-                "--add-rows");
-        // The first command sent this batch before the manifest changed.
-        client.openSession()
-                .submitPayouts(
-                        List.of(new PayoutRequest("may:00533", "00533", 950, "USD", DESTINATION).withPayRunId("may")));
-        assertThat(client.openSession().openPayRun("may").listPayouts(null).stream())
-                .hasSize(1);
-    }
-
-    private void checkRetypedKeyAfterTheSample() throws IOException {
-        String rows = createRows("janpay-%1$d,%1$05d,9.50,USD,011000015,555%1$d,Ann\n", 1_200);
-        runCommand(0, "pay", writePayroll(rows + "janpay-06017x,06017,9.50,USD,011000015,123,Bo\n"));
-        assertThat(runCommand(5, "pay", writePayroll(rows.replace("janpay-1100,", "Janpay_1100,")))
-                        .errorOutput())
-                .contains("row 1102: its key Janpay_1100 would pay again what the key janpay-1100 has paid");
-        assertThat(runCommand(5, "pay", writePayroll(rows + "janpay-6017x,6017,9.50,USD,011000015,123,Bo\n"))
-                        .errorOutput())
-                .contains("row 1202: its key janpay-6017x would pay again what the key janpay-06017x has paid");
-        String nextRows = rows.replace("janpay-", "febpay-");
-        assertThat(runCommand(5, "pay", writePayroll(nextRows.replace("febpay-1100,", "JANpay-1100,")))
-                        .errorOutput())
-                .contains("1 of 1,200 rows are invalid");
-        assertThat(runCommand(0, "pay", writePayroll(nextRows)).output()).contains("1,200 new");
-    }
-
-    private void checkTooLateRowsOfCancelledRun() throws IOException {
-        String stoppedRows = createRows("s%1$d,9.50,USD,011000015,555%1$d,Ann\n", 1_200);
-        String allRows = stoppedRows + "late,9.50,USD,011000015,777,Bo\n";
-        String addedRow = "forgotten,9.50,USD,011000015,778,Cy\n";
-        runCommand(
-                0,
-                "pay",
-                writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + addedRow),
-                "--pay-run=wrong",
-                "--wait");
-        runCommand(4, "pay-run", "cancel", "wrong", "--reason=test", "--yes");
-        runCommand(4, "pay", writeKeylessPayroll(allRows), "--pay-run=wrong", "--add-rows");
-
-        assertThat(runCommand(5, "pay", writeKeylessPayroll(allRows), "--pay-run=corrected")
-                        .errorOutput())
-                .contains(
-                        "row 1202: does this file correct the cancelled pay run wrong?",
-                        "its key corrected:late would pay again what the key wrong:late has paid")
-                .contains("1 of 1,201 rows are invalid");
-        runCommand(0, "pay", writeKeylessPayroll(stoppedRows), "--pay-run=corrected");
-        assertThat(runCommand(
-                                0,
-                                "pay",
-                                writeKeylessPayroll("late,9.50,USD,011000015,777,Bo\n" + stoppedRows),
-                                "--pay-run=next")
+        String digest = errorOutput
+                .substring(errorOutput.lastIndexOf("--confirm ") + 10)
+                .strip();
+        assertThat(runCommand(0, "pay", path, "--pay-run=~retry", "--confirm", digest)
                         .output())
-                .contains("1,201 new");
-        runCommand(0, "pay", writeKeylessPayroll(addedRow), "--pay-run=next", "--add-rows");
+                .contains("1 new");
+        assertThat(runCommand(0, "pay", path, "--pay-run=~retry", "--confirm", digest)
+                        .output())
+                .contains("1 replayed");
     }
 
-    private void checkCancelledRunThatStoppedNothing() throws IOException {
-        String path = writeKeylessPayroll("fast,9.50,USD,011000015,777,Bo\n");
-        runCommand(0, "pay", path, "--pay-run=sent", "--wait");
-        runCommand(4, "pay-run", "cancel", "sent", "--reason=test", "--yes");
-        runCommand(5, "pay", path, "--pay-run=again");
-        runCommand(0, "pay", path, "--pay-run=again", "--allow-repeated-wages");
-        runCommand(5, "pay", path, "--pay-run=later");
-        runCommand(0, "pay", path, "--pay-run=again", "--close-run=sent");
-        runCommand(0, "pay", path, "--pay-run=later");
+    @ParameterizedTest
+    @ValueSource(strings = {"--pay-run=~january", "--batch-size=1"})
+    void refusesFileThatHasEachWageUnderTwoKeys(String option) {
+        assertRefusal("repeated_wage", "~first-1", "first-1,w1,9.50 first-2,w2,8.00 copy-1,w1,9.50", option);
+        payRows(0, "first-1,w1,9.50,checking first-2,w2,8.00 copy-1,w1,9.50,savings", option);
     }
 
-    private static String createRows(String format, int rowCount) {
-        return IntStream.range(0, rowCount).mapToObj(format::formatted).collect(Collectors.joining());
+    @Test
+    void paysOrdinaryPayrollWithoutAConfirmation() {
+        String rows = "%1$s-1,w1,5.00,net %1$s-2,w1,5.00,savings %1$s-3,w2@joint,5.00 %1$s-4,w3@joint,5.00"
+                + " %1$s-5,w2@agency,1.00,garnishment %1$s-6,w3@agency,1.00,garnishment";
+        payRows(0, rows.formatted("monday"), "--pay-run=~monday", "--period=2027-01-04");
+        payRows(0, rows.formatted("tuesday"), "--pay-run=~tuesday", "--period=2027-01-05");
+        payRows(0, rows.formatted("bonus"), "--pay-run=~bonus", "--period=2027-01-05", "--run-type=bonus");
+        payRows(0, "expense,w1,5.00", "--pay-run=~expense", "--period=2027-01-05", "--run-type=off_cycle");
+        assertThat(listPayouts()).hasSize(19);
     }
 
-    private String writeKeylessPayroll(String rows) throws IOException {
-        return Files.writeString(directory.resolve("payroll.csv"), HEADER.replace("idempotency_key,", "") + rows)
-                .toString();
+    @Test
+    void refusesSecondRegularRunOfAPeriodAtAnyAmount() {
+        payRows(0, "first,w1,9.50", "--pay-run=~january", JANUARY);
+        assertRefusal("repeated_wage", "~january", "again,w1,9.75", "--pay-run=~again", JANUARY);
+        assertRefusal("repeated_wage", "~january", "again,w1,9.75", "--pay-run=~again", "--period=2027-01-31");
+        assertRefusal("repeated_wage", "~january", "again,w1,9.50", "--pay-run=~again");
+        payRows(2, "again,w1,9.50", "--pay-run=~again", "--period=2027-02-28..2027-02-01");
+        payRows(2, "again,w1,9.50", "--pay-run=~again", "--run-type=bonus");
+        assertThat(payRows(5, "first,w1,9.50", "--pay-run=~january", FEBRUARY).errorOutput())
+                .contains("period");
     }
 
-    private void checkRefusalLeavesKeyUnused() {
+    @Test
+    void confirmsOnlyTheRowsAndFindingsThatWereShown() {
+        payRows(0, "salary,w1,9.50", "--pay-run=~salary");
+        String first = formatConfirmation(
+                assertRefusal("repeated_wage", "~salary", "first,w1,9.50", "--pay-run=~first", "--dry-run"));
+        String second =
+                formatConfirmation(assertRefusal("repeated_wage", "~salary", "second,w1,9.50", "--pay-run=~second"));
+        assertRefusal("repeated_wage", "~salary", "first,w1,9.50 other,w2,1.00", "--pay-run=~first", first);
+        payRows(0, "first,w1,9.50", "--pay-run=~first", first);
+        assertRefusal("repeated_wage", "~first", "second,w1,9.50", "--pay-run=~second", second);
+        payRows(0, "second,w1,9.50", "--pay-run=~second", "--allow-repeated-wages");
+    }
+
+    @Test
+    void recordsNothingInADryRun() {
+        assertThat(payRows(0, "first,w1,9.50", "--pay-run=~first", "--dry-run").errorOutput())
+                .contains("would admit");
+        payRows(0, "second,w1,9.50", "--pay-run=~second");
+        runCommand(9, "pay-run", "show", "~first");
+        assertWages("w1=9.50");
+    }
+
+    @Test
+    void reportsEveryFindingOfALongFile() throws IOException {
+        String rows = createRows("first-%1$d,w%1$d,9.50", 2_500);
+        payRows(0, rows);
+        assertThat(assertRefusal("repeated_wage", "~first-2499", rows + "again,w2499,9.50")
+                        .get("problems")
+                        .findValuesAsText("row"))
+                .containsOnly("2502");
+        assertThat(payRows(5, rows.replace("first", "again")).errorOutput()).contains("2,480 more", "2,500 findings");
+        Path report = directory.resolve("findings.csv");
+        payRows(5, rows.replace("first", "again"), "--report=" + report);
+        assertThat(Files.readAllLines(report)).hasSize(2_501).last().asString().startsWith("2501,");
+    }
+
+    /** {@code --allow-repeated-wages} stands for the end of the window. */
+    @ParameterizedTest
+    @CsvSource({"52,00052", "janpay-1100,Janpay_1100", "x06017x,x6017x", "MÄRZ-b,MARZ-b", "1001,1001.0"})
+    void refusesAnotherSpellingOfAPaidKey(String key, String respelledKey) {
+        payRows(0, key + ",w1,9.50", "--pay-run=~first");
+        String row = respelledKey + ",renamed@w1,9.75";
+        assertRefusal("respelled_key", "~" + key, row, "--pay-run=~second", "--allow-repeated-wages");
+        assertRefusal(
+                "repeated_wage", "~" + key, respelledKey + ",w1,9.50", "--pay-run=~second", "--allow-similar-keys");
+        payRows(0, row, "--pay-run=~second", "--allow-similar-keys");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MÄRZ-b,MÃ„RZ-b", "2027-01-15,46402", "3-12,12-Mar", "1234567890123456789,1234567890123450000"})
+    void refusesKeyThatIsRewrittenBeyondItsSpelling(String key, String rewrittenKey) {
+        payRows(0, key + ",w1,9.50", "--pay-run=~first");
+        assertRefusal("repeated_wage", "~" + key, rewrittenKey + ",w1,9.50", "--pay-run=~second");
+        assertRefusal("changed_run", "", rewrittenKey + ",w1,9.75", "--pay-run=~first", "--allow-repeated-wages");
+    }
+
+    @Test
+    void acceptsNewKeysOfARunOnlyAsAddedRows() {
+        String rows = "june-1,3-12,9.50 june-2,w7,8.00";
+        payRows(0, rows, "--pay-run=~june");
+        assertThat(assertRefusal("changed_run", "", rows + " june-3,w8,7.00", "--pay-run=~june")
+                        .get("problems")
+                        .findValuesAsText("row"))
+                .containsOnly("4");
+        assertRefusal("repeated_wage", "~june-1", "june-x,12-Mar@3-12,9.50", "--pay-run=~june", "--add-rows");
+        assertThat(payRows(0, rows + " june-3,w8,7.00", "--pay-run=~june", "--add-rows")
+                        .output())
+                .contains("1 new, 2 replayed");
+        payRows(0, "june-4,w7,8.00,bonus", "--pay-run=~june", "--add-rows", "--allow-repeated-wages");
+        assertWages("3-12=9.50 w7=8.00 w7=8.00 w8=7.00");
+    }
+
+    @Test
+    void refusesDerivedKeysOfAFileThatWasPaidWithItsOwn() {
+        String path = writeFile("Invoice," + KEYLESS_HEADER + "\n~inv-1,~u1,9.50,USD,011000015,777002,Ann\n");
+        runCommand(0, "pay", path, "--column=idempotency_key=Invoice");
+        assertThat(runCommand(5, "pay", path, "--pay-run=~october").errorOutput())
+                .contains("\"Invoice\"");
+        assertThat(runCommand(5, "pay", path, "--pay-run=~october", "--ignore-column=Invoice")
+                        .errorOutput())
+                .contains(expandPrefix("~inv-1"));
+    }
+
+    @Test
+    void admitsOnlyOneOfTwoConcurrentSpellings() throws Exception {
+        payRows(0, "early,early,1.00", "--pay-run=~may");
+        assertThat(Tasks.runAll(
+                        List.of("004%1$02d,004%1$02d@w%1$d,9.50", "4%1$02d,4%1$02d@w%1$d,9.50"),
+                        2,
+                        format -> payRows(createRows(format, 20), "--pay-run=~may", "--add-rows")
+                                .exitCode()))
+                .containsExactlyInAnyOrder(0, 5);
+        assertThat(listPayouts()).hasSize(21);
+    }
+
+    /** The steps are the declaration, two uploads, the seal and two submissions. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void paysEachWorkerOnceAfterAClientIsKilled(int completedStepCount) {
+        String rows = "may-1,00533,9.50 may-2,00534,9.50";
+        List<PayoutRequest> requests = createRequests("~may", rows);
         Session session = client.openSession();
-        assertThatThrownBy(() -> session.submitPayout(new PayoutRequest("k ", "w1", 100, "USD", DESTINATION)))
+        PayFileClient file = session.declarePayFile(new PayFileRequest(expandPrefix("~may")));
+        List<Runnable> steps = List.of(
+                () -> file.addRows(0, requests.subList(0, 1)),
+                () -> file.addRows(1, requests.subList(1, 2)),
+                () -> file.sealFile(2, null),
+                () -> session.submitPayout(requests.get(0)),
+                () -> session.submitPayout(requests.get(1)));
+        steps.subList(0, completedStepCount - 1).forEach(Runnable::run);
+        if (completedStepCount >= 4) {
+            assertRefusal("repeated_wage", "~may-2", "may-x,534@00534,9.50", "--pay-run=~may", "--add-rows");
+        }
+
+        payRows(0, rows, "--pay-run=~may", "--wait");
+        // The first client was only stalled.
+        steps.subList(completedStepCount - 1, steps.size()).forEach(Runnable::run);
+
+        assertWages("00533=9.50 00534=9.50");
+        runCommand(0, "pay-run", "show", "~may");
+    }
+
+    @Test
+    void refusesStalledSubmissionOfAWageThatAnAddedRowHasPaid() {
+        client.openSession().openPayRun(expandPrefix("~may")).registerKeys(List.of(expandPrefix("~00533")), false);
+        payRows(0, "533,533@w,9.50", "--pay-run=~may", "--add-rows");
+        client.openSession().submitPayouts(createRequests("~may", "00533,00533@w,9.50"));
+        assertWages("w=9.50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 1_000})
+    void checksEachRunOfAnSdkCallAsOneFile(int batchSize) {
+        payRows(0, "first-4,w4,9.50", "--pay-run=~first");
+        List<PayoutRequest> requests =
+                new ArrayList<>(createRequests("~again", createRows("again-%1$d,w%1$d,9.50", 5)));
+        requests.addAll(1, createRequests("~other", "other-1,x1,1.00 other-2,x2,0.00 other-3,x3,3.00"));
+        try (PayoutdbClient batchClient =
+                new PayoutdbClient(createClientOptions().setBatchSize(batchSize))) {
+            Session session = batchClient.openSession();
+            List<Result> results = session.submitPayouts(requests);
+
+            assertThat(results)
+                    .map(result -> result.error() == null ? 0 : result.error().status())
+                    .containsExactly(409, 0, 400, 0, 409, 409, 409, 409);
+            assertThat(results.getFirst().error().outcome()).isEqualTo(Outcome.NOT_COMMITTED);
+            assertThat(session.openPayFile(results.getFirst().error().payFileId()).listFindings().stream())
+                    .map(Finding::idempotencyKey)
+                    .containsExactly(expandPrefix("~again-4"));
+            session.submitPayouts(createRequests("~other", createRows("later-%1$d,y%1$d,2.00", 3)))
+                    .forEach(Result::getOrThrow);
+        }
+        assertWages("w4=9.50 x1=1.00 x3=3.00 y0=2.00 y1=2.00 y2=2.00");
+    }
+
+    @Test
+    void saysWhetherARunHadAControlTotal() throws IOException {
+        payRows(0, "a,w1,9.50", "--pay-run=~unchecked", "--wait");
+        payRows(0, "b,w2,9.50", "--pay-run=~checked", "--wait", "--expect-total=9.50");
+        assertThat(runCommand(0, "pay-run", "show", "~unchecked").output())
+                .contains("is fully paid", "Control total: none");
+        assertThat(runCommand(0, "pay-run", "show", "~checked", "--json")
+                        .parseJson()
+                        .get("control_total")
+                        .asText())
+                .isEqualTo("verified");
+    }
+
+    @Test
+    void replaysStoredPayoutThatTheFileRulesWouldNotCreate() {
+        String path = writeFile("idempotency_key," + KEYLESS_HEADER + "\n~k,~w1,9.50,USD,011000015,777003,Z?e\n");
+        assertThat(runCommand(5, "pay", path).errorOutput()).contains("question mark");
+        client.openSession()
+                .submitPayout(new PayoutRequest(
+                        expandPrefix("~k"),
+                        expandPrefix("~w1"),
+                        950,
+                        "USD",
+                        new Destination("011000015", "777003", "Z?e")));
+        assertThat(runCommand(0, "pay", path).output()).contains("1 replayed");
+    }
+
+    @Test
+    void readsTheReplacedKeyOfAnExport() {
+        String cells = ",~m1,9.50,USD,011000015,777004,Ann\n";
+        String header = "replaces,idempotency_key," + KEYLESS_HEADER + "\n";
+        runWhilePaused(() -> {
+            runCommand(0, "pay", writeFile(header + ",7-m" + cells));
+            runCommand(0, "cancel", "7-m", "--reason=test", "--yes");
+        });
+        runCommand(0, "pay", writeFile(header + "'7-m,~corrected" + cells));
+        assertThat(client.openSession().findPayout("7-m").orElseThrow().replacedBy())
+                .isEqualTo(expandPrefix("~corrected"));
+    }
+
+    @Test
+    void leavesTheKeyOfARefusedRequestUnused() {
+        Session session = client.openSession();
+        assertThatThrownBy(() -> session.submitPayout(
+                        new PayoutRequest("k ", "w1", 100, "USD", AbstractCommandTest.DESTINATION)))
                 .hasMessageStartingWith("invalid_request: idempotency_key must not start or end with a space");
         List<Result> results = session.submitPayouts(List.of(
-                new PayoutRequest("k", "mistyped", 9_000_000_000_000_000L, "USD", DESTINATION),
-                new PayoutRequest("k", "w1", 100, "DEM", DESTINATION),
-                new PayoutRequest("k", "w1", 100, "USD", DESTINATION)));
+                new PayoutRequest("k", "mistyped", 9_000_000_000_000_000L, "USD", AbstractCommandTest.DESTINATION),
+                new PayoutRequest("k", "w1", 100, "DEM", AbstractCommandTest.DESTINATION),
+                new PayoutRequest("k", "w1", 100, "USD", AbstractCommandTest.DESTINATION)));
         assertThat(results.subList(0, 2))
                 .allMatch(result -> result.error().outcome() == Outcome.NOT_COMMITTED)
                 .map(result -> result.error().field())
@@ -162,177 +308,24 @@ class InputRulesIT extends AbstractCommandTest {
         assertThat(results.getLast().getOrThrow().replayed()).isFalse();
     }
 
-    private void checkFutureTokens() throws IOException {
-        Payout.Commit commit =
-                client.openSession().findPayout("k").orElseThrow().commit();
-        SessionToken empty = SessionToken.createEmpty(new ObjectMapper()
+    @Test
+    void refusesTokenFromTheFuture() throws IOException {
+        PayoutRequest request = createRequests("k,w1,1.00").getFirst();
+        Payout.Commit commit = client.openSession().submitPayout(request).commit();
+        JsonNode topology = new ObjectMapper()
                 .readTree(new ClusterDirectory(cluster.getDirectory())
                         .getTopologyFile()
-                        .toFile())
-                .get("cluster_id")
-                .asText());
-        for (SessionToken token :
-                List.of(empty.advance(0, commit.epoch(), 1_000_000), empty.advance(0, commit.epoch() + 50, 1))) {
+                        .toFile());
+        SessionToken empty = SessionToken.createEmpty(topology.get("cluster_id").asText());
+        for (SessionToken token : List.of(
+                empty.advance(commit.shard(), commit.epoch(), 1_000_000),
+                empty.advance(commit.shard(), commit.epoch() + 50, 1))) {
             Session session = client.openSession(token.encode());
-            assertThatThrownBy(() -> session.findPayout("k")).hasMessageStartingWith("invalid_token");
-            assertThatThrownBy(() -> session.submitPayout(new PayoutRequest("later", "w1", 100, "USD", DESTINATION)))
+            assertThatThrownBy(() -> session.findPayout(request.idempotencyKey()))
+                    .hasMessageStartingWith("invalid_token");
+            assertThatThrownBy(() ->
+                            session.submitPayout(createRequests("later,w1,1.00").getFirst()))
                     .hasMessageStartingWith("invalid_token");
         }
-    }
-
-    private void checkOtherSpellingOfPaidKey() throws IOException {
-        runCommand(0, "pay", writePayroll("52,w52,9.50,USD,011000015,123,Ann\n"));
-        assertThat(runCommand(5, "pay", writePayroll("00052,w52,9.50,USD,011000015,123,Ann\n"), "--pay-run=may")
-                        .errorOutput())
-                .contains("row 2: its key 00052 would pay again what the key 52 has paid");
-        assertThat(client.openSession().findPayout("00052")).isEmpty();
-    }
-
-    private void checkRewrittenAccountId() throws IOException {
-        String header = HEADER.replace("idempotency_key,", "");
-        Path path = Files.writeString(
-                directory.resolve("june.csv"),
-                header + "3-12,9.50,USD,011000015,123,Ann\nw7,8.00,USD,011000015,124,Bo\n");
-        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=june", "--wait")
-                        .output())
-                .contains("2 new", "2 paid");
-        String original = Files.readString(path);
-        Files.writeString(path, original.replace("3-12", "12-Mar"));
-        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=june").errorOutput())
-                .contains("row 2: ", "june:12-Mar")
-                .doesNotContain("row 3");
-        assertThat(client.openSession().findPayout("june:12-Mar")).isEmpty();
-        Files.writeString(path, original + "w8,7.00,USD,011000015,125,Cy\n");
-        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=june", "--add-rows")
-                        .output())
-                .contains("1 new, 2 replayed");
-
-        runCommand(0, "outbox", "pause", "--all", "--reason=test");
-        assertThat(runCommand(4, "pay", path.toString(), "--pay-run=july", "--wait", "--wait-timeout=0")
-                        .output())
-                .contains("3 pending");
-    }
-
-    private void checkRewrittenKeys() throws IOException {
-        List<List<String>> cases = List.of(
-                List.of("2027-01-15-a", "'2027-01-15-a", "2027-02-15-a"),
-                List.of("MÄRZ-b", "MÃ„RZ-b", "MAI-b"),
-                List.of("1001", "1001.0", "2001"));
-        for (List<String> keys : cases) {
-            String cells = ",r%d,9.50,USD,011000015,123,Ann\n".formatted(cases.indexOf(keys));
-            runCommand(0, "pay", writePayroll(keys.get(0) + cells));
-            assertThat(runCommand(5, "pay", writePayroll(keys.get(1) + cells), "--pay-run=august")
-                            .errorOutput())
-                    .contains("would pay again what the key " + keys.get(0));
-            assertThat(runCommand(0, "pay", writePayroll(keys.get(2) + cells)).output())
-                    .contains("1 new");
-        }
-    }
-
-    private void checkAddedRows() throws IOException {
-        String header = HEADER.replace("idempotency_key,", "split,");
-        String paidRows =
-                ",00417,9.50,USD,011000015,5550001,Ann\n,4-11,9.50,USD,011000015,5550002,Bo Li\n,a3,9.50,USD,011000015,5550003,Cy\n";
-        String lateHire = ",a4,9.50,USD,011000015,5550004,Dee\n";
-        Path path = Files.writeString(directory.resolve("added.csv"), header + paidRows);
-        runCommand(0, "pay", path.toString(), "--pay-run=september");
-        Files.writeString(
-                path,
-                header
-                        + ",417,9.75,USD,011000015,5550009,Anne\n,46488,9.75,USD,011000015,5550002,Li Bo\nsalary,a3,9.50,USD,011000015,5550003,Cy\n"
-                        + lateHire);
-        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=september", "--add-rows")
-                        .errorOutput())
-                .contains("key september:00417 has paid", "key september:4-11 has paid", "key september:a3 has paid")
-                .doesNotContain("row 5");
-        Files.writeString(path, header + lateHire + "bonus,a3,2.00,USD,011000015,5550003,Cy\n");
-        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=september", "--add-rows")
-                        .output())
-                .contains("2 new");
-        Files.writeString(path, header + paidRows + "bonus,00417,9.50,USD,011000015,5550001,Ann\n");
-        assertThat(runCommand(0, "pay", path.toString(), "--pay-run=september", "--add-rows")
-                        .output())
-                .contains("1 new, 3 replayed");
-    }
-
-    private void checkFileThatLaterFileHasPaid() throws IOException {
-        client.openSession().openPayRun("november").registerKeys(List.of("november:00533"), false);
-        String text = HEADER.replace("idempotency_key,", "") + "00533,9.50,USD,011000015,5550533,Ann\n";
-        Path path = Files.writeString(directory.resolve("november.csv"), text.replace("00533", "533"));
-        runCommand(0, "pay", path.toString(), "--pay-run=november", "--add-rows");
-        Files.writeString(path, text);
-        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=november").errorOutput())
-                .contains("key november:533 has paid");
-    }
-
-    private void checkKeyBuiltFromRewrittenAccountId() throws IOException {
-        runCommand(0, "pay", writePayroll("acme-00644,00644,9.50,USD,011000015,123,Ann\n"));
-        assertThat(runCommand(5, "pay", writePayroll("acme-644,644,9.50,USD,011000015,123,Ann\n"))
-                        .errorOutput())
-                .contains("key acme-00644 has paid");
-    }
-
-    private void checkRewrittenKeyOfOldPayout() throws IOException {
-        for (int week = 0; week < 30; week++) {
-            client.openSession().submitPayout(new PayoutRequest("week-" + week, "weekly", 950, "USD", DESTINATION));
-        }
-        assertThat(runCommand(5, "pay", writePayroll("WEEK-0,weekly,9.50,USD,011000015,123,Ann\n"))
-                        .errorOutput())
-                .contains("key week-0 has paid");
-        runCommand(0, "pay", writePayroll("WEEK-0,weekly,9.50,USD,011000015,123,Ann\n"), "--allow-similar-keys");
-    }
-
-    private void checkUnmappedKeyColumn() throws IOException {
-        Path path = Files.writeString(
-                directory.resolve("invoices.csv"),
-                HEADER.replace("idempotency_key", "Invoice") + "inv-1,u1,9.50,USD,011000015,123,Ann\n");
-        runCommand(0, "pay", path.toString(), "--column=idempotency_key=Invoice");
-        assertThat(runCommand(5, "pay", path.toString(), "--pay-run=october").errorOutput())
-                .contains("the ignored column invoice has inv-1");
-    }
-
-    private void checkMarkedReplacedKey() throws IOException {
-        runCommand(0, "pay", writePayroll("7-m,m1,9.50,USD,011000015,123,Ann\n"));
-        runCommand(0, "cancel", "7-m", "--reason=test", "--yes");
-        Path path = Files.writeString(
-                directory.resolve("corrected.csv"),
-                "replaces," + HEADER + "'7-m,corrected,m1,9.50,USD,011000015,124,Ann\n");
-        runCommand(0, "pay", path.toString());
-        assertThat(client.openSession().findPayout("7-m").orElseThrow().replacedBy())
-                .isEqualTo("corrected");
-    }
-
-    private void checkAddedRowBesideReplacement() throws IOException {
-        runCommand(0, "pay", writePayroll("first,c1,9.50,USD,011000015,123,Ann\n"), "--pay-run=december");
-        client.openSession().cancelPayout("first", "test");
-        client.openSession()
-                .submitPayout(new PayoutRequest("second", "c1", 975, "USD", DESTINATION, null, null, "first"));
-        assertThat(runCommand(
-                                5,
-                                "pay",
-                                writePayroll("third,c1,9.75,USD,011000015,123,Ann\n"),
-                                "--pay-run=december",
-                                "--add-rows")
-                        .errorOutput())
-                .contains("key second has paid");
-        assertThat(runCommand(
-                                4,
-                                "pay",
-                                writePayroll("first,c1,9.50,USD,011000015,123,Ann\n"),
-                                "--wait",
-                                "--wait-timeout=0")
-                        .output())
-                .contains("9.75");
-    }
-
-    private void checkFileInCapitals() throws IOException {
-        runCommand(0, "pay", writePayroll("Acme-x5,x5,9.50,USD,011000015,123,Ann\n"));
-        runCommand(5, "pay", writePayroll("ACME-X5,X5,9.50,USD,011000015,123,ANN\n"));
-        runCommand(0, "pay", writePayroll("Acme-X5,X5,9.50,USD,011000015,124,Bo\n"));
-    }
-
-    private String writePayroll(String rows) throws IOException {
-        return Files.writeString(directory.resolve("payroll.csv"), HEADER + rows)
-                .toString();
     }
 }

@@ -31,7 +31,7 @@ class PayAfterRestartIT extends AbstractCommandTest {
         Path runFile = Files.write(directory.resolve("run.csv"), List.of(HEADER, ROW));
         Path keyedFile = Files.write(
                 directory.resolve("keyed.csv"),
-                List.of("idempotency_key," + HEADER, "wage-a," + ROW.replace("w7", "w8")));
+                List.of("idempotency_key," + HEADER, "wage-a," + ROW.replace("w7,12.00", "w8,13.00")));
 
         List<CompletableFuture<CommandRun>> runs = Stream.of(
                         List.of("pay", runFile.toString(), "--pay-run", "january"),
@@ -39,7 +39,10 @@ class PayAfterRestartIT extends AbstractCommandTest {
                 .map(arguments -> CompletableFuture.supplyAsync(
                         () -> runCommand(arguments.toArray(String[]::new)), Thread::startVirtualThread))
                 .toList();
-        // This refusal takes longer than the first attempt of each payroll.
+        // Together, these refusals take longer than the first attempt of each payroll.
+        assertThat(runCommand(6, "pay", keyedFile.toString(), "--retry-timeout=1")
+                        .errorOutput())
+                .contains(Blockers.describeBlocker(Blocker.RESTORE_CHECK_PENDING));
         assertThat(runCommand("payout", "absent").errorOutput())
                 .contains(Blockers.describeBlocker(Blocker.RESTORE_CHECK_PENDING));
         setReceiptLagMs(0);

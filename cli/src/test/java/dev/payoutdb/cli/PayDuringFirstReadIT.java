@@ -7,15 +7,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.ApiJson;
 import dev.payoutdb.client.model.PayoutRequest;
-import dev.payoutdb.core.payout.Blockers;
-import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.topology.Setting;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a payroll while a new cluster waits for the bank's lag bound. */
 class PayDuringFirstReadIT extends AbstractCommandTest {
@@ -36,20 +32,6 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
                 .toString();
     }
 
-    /** Returns a {@code pay} of the run january that waits for the first read. */
-    private CompletableFuture<CommandRun> startWaitingRun() throws Exception {
-        startClusterInFirstRead();
-        String file = writePayroll();
-
-        CompletableFuture<CommandRun> run = CompletableFuture.supplyAsync(
-                () -> runCommand("pay", file, "--pay-run", "january"), Thread::startVirtualThread);
-        // This refusal takes longer than the first attempt of the other command.
-        assertThat(runCommand(ExitCodes.UNAVAILABLE, "pay", file, "--pay-run", "january", "--retry-timeout", "10")
-                        .errorOutput())
-                .contains(Blockers.describeBlocker(Blocker.FIRST_READ_PENDING));
-        return run;
-    }
-
     private void endFirstRead() throws Exception {
         cluster.createProviderApi()
                 .put("/v1/settings", Map.of("visibility_delay_ms", 0))
@@ -57,26 +39,20 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
     }
 
     @Test
-    void namesTheOptionThatCancelsAWaitingRun() throws Exception {
-        CompletableFuture<CommandRun> run = startWaitingRun();
+    void acceptsAndCancelsPayRunsDuringTheFirstRead() throws Exception {
+        startClusterInFirstRead();
+        String file = writePayroll();
 
-        assertThat(runCommand(ExitCodes.NOT_FOUND, "pay-run", "cancel", "january", "--reason=wrong file", "--yes")
-                        .errorOutput())
-                .contains("waiting to submit", "--allow-unknown");
-        runCommand(0, "pay-run", "cancel", "january", "--reason=wrong file", "--yes", "--allow-unknown");
+        runCommand(0, "pay", file, "--pay-run=january", "--retry-timeout=10");
+        runCommand(5, "pay", file, "--pay-run=again", "--retry-timeout=10");
+        runCommand(0, "pay", file, "--pay-run=mistake", "--retry-timeout=10", "--allow-repeated-wages");
+        runCommand("pay-run", "cancel", "mistake", "--reason=wrong file", "--yes", "--retry-timeout=5");
         endFirstRead();
 
-        assertThat(run.join().expectExit(ExitCodes.ATTENTION).errorOutput()).contains("cancelled, key january:w7");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A run's manifest cannot be read during the first read",
-            withExceptions = AssertionError.class)
-    void acceptsAPayRunDuringTheFirstRead() throws Exception {
-        startClusterInFirstRead();
-
-        runCommand(0, "pay", writePayroll(), "--pay-run=january", "--retry-timeout=10");
+        runCommand(0, "pay", file, "--pay-run=january", "--wait");
+        assertThat(runCommand(ExitCodes.ATTENTION, "pay", file, "--pay-run=mistake", "--wait")
+                        .errorOutput())
+                .contains("cancelled, key mistake:w7");
     }
 
     @Test
@@ -102,15 +78,5 @@ class PayDuringFirstReadIT extends AbstractCommandTest {
         CommandRun run = runCommand(0, "reissue", "--all", "--include-declined", "--dry-run", "--json");
 
         assertThat(run.parseJson().get("selected")).isEmpty();
-    }
-
-    @Test
-    void waitsForTheFirstReadAndPrintsTheCause() throws Exception {
-        CompletableFuture<CommandRun> run = startWaitingRun();
-
-        endFirstRead();
-
-        assertThat(run.join().expectExit(0).errorOutput())
-                .contains("Waiting. " + Blockers.describeBlocker(Blocker.FIRST_READ_PENDING));
     }
 }

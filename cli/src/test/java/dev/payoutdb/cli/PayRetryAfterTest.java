@@ -53,26 +53,26 @@ class PayRetryAfterTest {
     @ParameterizedTest
     @CsvSource({"true,2", "false,1"})
     void repeatsNoFileCheckBeforeARoutersRetryAfter(
-            boolean isDelayWithinTimeout, int expectedLookupCount, @TempDir Path directory) throws IOException {
+            boolean isDelayWithinTimeout, int expectedSealCount, @TempDir Path directory) throws IOException {
         Path path = Files.writeString(directory.resolve("payroll.csv"), """
                 idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name
                 acme-w1,w1,1.00,USD,011000015,123,Ann
                 """);
-        List<Long> lookupTimesNanos = new CopyOnWriteArrayList<>();
+        List<Long> sealTimesNanos = new CopyOnWriteArrayList<>();
         String refusal = isDelayWithinTimeout ? ScriptedRouter.BRIEFLY_OVERLOADED : ScriptedRouter.OVERLOADED;
-        ScriptedRouter router = new ScriptedRouter(directory, (_, item) -> {
-            if (!item.asText().equals("w1")) {
-                return ScriptedRouter.NOT_FOUND;
+        ScriptedRouter router = new ScriptedRouter(directory, (_, _) -> ScriptedRouter.NOT_FOUND, requestPath -> {
+            if (!requestPath.endsWith("/seal")) {
+                return ScriptedRouter.ADMITTED_FILE;
             }
-            lookupTimesNanos.add(System.nanoTime());
-            return lookupTimesNanos.size() == 1 ? refusal : ScriptedRouter.NOT_FOUND;
+            sealTimesNanos.add(System.nanoTime());
+            return sealTimesNanos.size() == 1 ? refusal : ScriptedRouter.ADMITTED_FILE;
         });
 
         CommandRun run = router.runCommand("pay", path.toString(), "--retry-timeout=60");
 
-        assertThat(lookupTimesNanos).hasSize(expectedLookupCount);
+        assertThat(sealTimesNanos).hasSize(expectedSealCount);
         if (isDelayWithinTimeout) {
-            assertThat(Duration.ofNanos(lookupTimesNanos.getLast() - lookupTimesNanos.getFirst()))
+            assertThat(Duration.ofNanos(sealTimesNanos.getLast() - sealTimesNanos.getFirst()))
                     .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
         } else {
             assertThat(run.expectExit(6).errorOutput()).contains("overloaded");
@@ -86,10 +86,7 @@ class PayRetryAfterTest {
                 acme-w1,w1,1.00,USD,011000015,123,Ann
                 """);
         AtomicInteger writeCount = new AtomicInteger();
-        ScriptedRouter router = new ScriptedRouter(directory, (endpoint, _) -> {
-            if (endpoint.endsWith("-lookups")) {
-                return ScriptedRouter.NOT_FOUND;
-            }
+        ScriptedRouter router = new ScriptedRouter(directory, (_, _) -> {
             // The second reply is final, and ends the command.
             return writeCount.incrementAndGet() == 1 ? ScriptedRouter.OVERLOADED : ScriptedRouter.NOT_FOUND;
         });

@@ -6,16 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.payoutdb.cli.support.Tasks;
-import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.model.ManifestResult;
-import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.topology.ShardMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,9 +24,6 @@ class PayRunManifestIT extends AbstractCommandTest {
     void acceptsOnlyTheKeysOfARunsFirstFile() throws Exception {
         startCluster(createOptions().setShardCount(2), "east", "west");
         raceTwoSpellings();
-        raceTwoFilesOfAddedRows();
-        rerunKilledFileDuringAnotherFile();
-        raceRerunsOfTwoKilledFiles();
         resumeInterruptedRegistration();
         adoptRunWithoutManifest();
         refuseRewrittenKeysOfAFile();
@@ -45,64 +40,6 @@ class PayRunManifestIT extends AbstractCommandTest {
                             keys -> registerKeys(payRunId, keys).accepted()))
                     .containsExactlyInAnyOrder(true, false);
         }
-    }
-
-    private void raceTwoFilesOfAddedRows() throws Exception {
-        String header = "account_id,amount,currency,routing_number,account_number,holder_name\n";
-        for (int round = 0; round < 5; round++) {
-            String payRunId = "added" + round;
-            Tasks.Task<String, Integer> payFile = format -> runCommand(
-                            "pay",
-                            Files.writeString(
-                                            Files.createTempFile(directory, "payroll", ".csv"),
-                                            header + String.join("", createKeys(format, 20)))
-                                    .toString(),
-                            "--pay-run=" + payRunId,
-                            "--add-rows")
-                    .exitCode();
-            assertThat(payFile.run("first%1$d,1.00,USD,011000015,777%1$d,Early\n"))
-                    .isZero();
-            String cells = ",9.50,USD,011000015,555%1$d,Late\n";
-            assertThat(Tasks.runAll(List.of("004%1$02d" + cells, "4%1$02d" + cells), 2, payFile))
-                    .containsExactlyInAnyOrder(0, 5);
-            PayRun run = client.openSession().openPayRun(payRunId).getSummary();
-            assertThat(List.of(run.payoutCount(), run.missingCount())).containsExactly(40L, 0L);
-        }
-    }
-
-    private void rerunKilledFileDuringAnotherFile() throws Exception {
-        PayRunClient run = client.openSession().openPayRun("rerun");
-        run.registerKeys(List.of("rerun:00629"), false);
-        run.registerKeys(createKeys("rerun:6%02d", 30), true);
-        Path path = Files.writeString(directory.resolve("rerun.csv"), """
-                account_id,amount,currency,routing_number,account_number,holder_name
-                00629,1.00,USD,011000015,000123456789,Zoë Example
-                """);
-        CompletableFuture<CommandRun> rerun = CompletableFuture.supplyAsync(
-                () -> runCommand("pay", path.toString(), "--pay-run=rerun", "--add-rows"));
-        for (String accountId : createKeys("6%02d", 30)) {
-            Thread.sleep(250);
-            client.openSession()
-                    .submitPayout(new PayoutRequest(
-                            "rerun:" + accountId, accountId, 100, "USD", DESTINATION, null, null, null, "rerun"));
-        }
-        assertThat(rerun.get().expectExit(5).errorOutput()).contains("what the key rerun:629 has paid");
-    }
-
-    private void raceRerunsOfTwoKilledFiles() throws Exception {
-        List<String> formats = List.of("005%1$02d", "5%1$02d");
-        PayRunClient run = client.openSession().openPayRun("killed");
-        formats.forEach(format -> run.registerKeys(createKeys("killed:" + format, 20), true));
-        Tasks.Task<String, Integer> payFile = format -> {
-            Path path = Files.writeString(
-                    Files.createTempFile(directory, "payroll", ".csv"),
-                    "account_id,amount,currency,routing_number,account_number,holder_name\n"
-                            + String.join("", createKeys(format + ",9.50,USD,011000015,555%1$d,Late\n", 20)));
-            return runCommand("pay", path.toString(), "--pay-run=killed", "--add-rows")
-                    .exitCode();
-        };
-        assertThat(Tasks.runAll(formats, 2, payFile)).containsExactlyInAnyOrder(0, 5);
-        assertThat(run.getSummary().payoutCount()).isEqualTo(20);
     }
 
     private void resumeInterruptedRegistration() {
@@ -154,12 +91,11 @@ class PayRunManifestIT extends AbstractCommandTest {
                 directory.resolve("payroll.csv"),
                 "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
                         + String.join("", createKeys("acme-%1$d,w%1$d,9.50,USD,011000015,555%1$d,Worker\n", 40)));
-        String payRunId = createKeys("run%d", 100).stream()
-                .filter(id -> new ShardMap(2).getClaimShard(id) == 0)
-                .findFirst()
-                .orElseThrow();
-        cluster.kill(IntStream.range(0, 5).mapToObj("node-1-%d"::formatted).toArray(String[]::new));
-        CommandRun run = runCommand(6, "pay", path.toString(), "--pay-run=" + payRunId, "--retry-timeout=3", "--json");
+        int otherShard = 1 - new ShardMap(2).getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+        cluster.kill(IntStream.range(0, 5)
+                .mapToObj(index -> "node-%d-%d".formatted(otherShard, index))
+                .toArray(String[]::new));
+        CommandRun run = runCommand(6, "pay", path.toString(), "--pay-run=january", "--retry-timeout=3", "--json");
         assertThat(run.parseJson().at("/counts/new").asInt()).isPositive();
     }
 

@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.client.PayRunClient;
+import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
-import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
@@ -42,21 +43,30 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     }
 
     @Test
-    void refusesATooLateRowWhileTheShardOfItsEarlierKeyIsDown() throws Exception {
-        // Without the cache, no router remembers the earlier key's account shard.
-        startCluster(createOptions().setShardCount(2).putSetting(Setting.READ_CACHE_ENABLED, 0), "east", "west");
+    void paysNoCorrectionWhileTheCancellationHasMissedAShard() throws Exception {
+        startCluster(createOptions().setShardCount(2), "east", "west");
         ShardMap shardMap = new ShardMap(2);
-        String accountId = findName("worker", name -> shardMap.getAccountShard(name) == 0);
-        String earlierKey = findName("earlier", name -> shardMap.getClaimShard(name) == 1);
-        String correctedKey = findName("corrected", name -> shardMap.getClaimShard(name) == 0);
-        runCommand(0, "pay", writeOneRow(earlierKey, accountId), "--pay-run=wrong", "--wait");
-        runCommand(4, "pay-run", "cancel", "wrong", "--reason=test", "--yes");
-        killNodes(1);
+        int otherShard = 1 - shardMap.getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+        String accountId = findName("worker", name -> shardMap.getAccountShard(name) == otherShard);
+        String correctedKey = findName("corrected", name -> shardMap.getClaimShard(name) != otherShard);
+        killNodes(otherShard);
+        runCommand(6, "pay", writeOneRow("wrong-1", accountId), "--pay-run=wrong", "--retry-timeout=2");
+        runCommand(6, "pay-run", "cancel", "wrong", "--reason=test", "--yes", "--allow-unknown", "--retry-timeout=2");
+        assertThat(runCommand("pay", writeOneRow(correctedKey, accountId), "--retry-timeout=2")
+                        .exitCode())
+                .isIn(5, 6);
+        cluster.start(listNodes(otherShard));
+        await().atMost(TIMEOUT).until(() -> runCommand("payout", correctedKey).exitCode() == 9);
 
-        CommandRun run = runCommand("pay", writeOneRow(correctedKey, accountId), "--retry-timeout=2");
+        String[] correction = {"pay", writeOneRow(correctedKey, accountId), "--pay-run=fixed", "--corrects=wrong"};
+        assertThat(runCommand(5, "pay", correction[1]).errorOutput()).contains("cancelled_run", "--corrects wrong");
+        assertThat(runCommand(5, correction).errorOutput()).contains("pay-run cancel");
+        runCommand("pay-run", "cancel", "wrong", "--reason=test", "--yes");
+        runCommand(0, correction);
+        runCommand(4, "pay", writeOneRow("wrong-1", accountId), "--pay-run=wrong");
 
-        assertThat(client.openSession().findPayout(correctedKey, accountId)).isEmpty();
-        assertThat(run.expectExit(5).errorOutput()).contains("the cancelled pay run wrong");
+        assertThat(client.openSession().findPayout("wrong-1").orElseThrow().state())
+                .isEqualTo(PayoutState.CANCELLED);
     }
 
     private static String findName(String prefix, Predicate<String> condition) {
@@ -120,10 +130,14 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     }
 
     private void killNodes(int shard) {
-        cluster.kill(cluster.getClusterFile().processes().stream()
+        cluster.kill(listNodes(shard));
+    }
+
+    private String[] listNodes(int shard) {
+        return cluster.getClusterFile().processes().stream()
                 .map(ClusterProcess::name)
                 .filter(name -> name.startsWith("node-" + shard + "-"))
-                .toArray(String[]::new));
+                .toArray(String[]::new);
     }
 
     private void countReplacementRowsOfAFile() {
@@ -230,8 +244,13 @@ class PayRunOutcomeIT extends AbstractCommandTest {
 
     private void submitPayout(String payRunId, String key, @Nullable String replaces) {
         client.openSession()
-                .submitPayout(
-                        new PayoutRequest(key, "worker", 100, "USD", DESTINATION, null, null, replaces, payRunId));
+                .submitPayout(new PayoutRequest(
+                        key, "worker", 100, "USD", createDestination(key), null, null, replaces, payRunId));
+    }
+
+    /** Each key pays another bank account, so that none repeats another's wage. */
+    private static Destination createDestination(String key) {
+        return new Destination(DESTINATION.routingNumber(), Integer.toUnsignedString(key.hashCode()), "Zoë Example");
     }
 
     private void loseAllRequests() throws Exception {

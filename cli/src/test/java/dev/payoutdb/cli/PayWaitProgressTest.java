@@ -70,7 +70,7 @@ class PayWaitProgressTest {
     }
 
     private static String formatPayout(String key, String state) {
-        return "{'payout': {'idempotency_key': '%s', 'account_id': '%s', 'amount_minor': 100, 'currency': 'USD', 'version': 9, 'state': '%s', 'commit': {'shard': 0, 'epoch': 1, 'position': 1}}}"
+        return "{'payout': {'idempotency_key': '%s', 'account_id': '%s', 'amount_minor': 100, 'currency': 'USD', 'version': 9, 'state': '%3$s', 'wage_status': '%3$s', 'commit': {'shard': 0, 'epoch': 1, 'position': 1}}}"
                 .formatted(key, key.substring("acme-".length()), state)
                 .replace('\'', '"');
     }

@@ -16,9 +16,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers each item of a bulk request with the JSON that {@code itemHandler} returns for the request's path and that item.
- * {@code payRunHandler} returns the reply for a path under {@code /v1/pay-runs/}. */
+ * {@code resourceHandler} returns the reply for a path under {@code /v1/pay-runs} or {@code /v1/pay-files}. */
 record ScriptedRouter(
-        Path directory, BiFunction<String, JsonNode, String> itemHandler, Function<String, String> payRunHandler) {
+        Path directory, BiFunction<String, JsonNode, String> itemHandler, Function<String, String> resourceHandler) {
     static final String UNAVAILABLE =
             "{\"error\": {\"status\": 503, \"code\": \"shard_unavailable\", \"detail\": \"down\"}}";
     static final String NOT_FOUND = "{\"error\": {\"status\": 404, \"code\": \"not_found\", \"detail\": \"absent\"}}";
@@ -33,11 +33,11 @@ record ScriptedRouter(
     /** As {@link #OVERLOADED}, with {@code Retry-After: 1}. */
     static final String BRIEFLY_OVERLOADED = "<brief>" + OVERLOADED;
 
-    /** By default, every other request is answered as for a manifest that has all keys. */
-    private static final String MANIFEST = "{\"key_sets\": [], \"new_indexes\": [], \"unavailable_indexes\": []}";
+    /** By default, every file is admitted. */
+    static final String ADMITTED_FILE = "{\"pay_file_id\": \"f\", \"state\": \"admitted\"}";
 
     ScriptedRouter(Path directory, BiFunction<String, JsonNode, String> itemHandler) {
-        this(directory, itemHandler, _ -> MANIFEST);
+        this(directory, itemHandler, _ -> ADMITTED_FILE);
     }
 
     CommandRun runCommand(String... arguments) throws IOException {
@@ -63,8 +63,8 @@ record ScriptedRouter(
 
     private void sendReply(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
-        String reply = path.startsWith("/v1/pay-runs/")
-                ? payRunHandler.apply(path)
+        String reply = path.startsWith("/v1/pay-")
+                ? resourceHandler.apply(path)
                 : new ObjectMapper()
                         .readTree(exchange.getRequestBody())
                         .valueStream()

@@ -63,6 +63,16 @@ public final class PayRunCommand {
     private static void printSummary(PayRun run, Terminal terminal) {
         terminal.printLine(
                 "Pay run %s is %s.".formatted(run.payRunId(), run.fullyPaid() ? "fully paid" : "not fully paid"));
+        if (run.controlTotal() != null) {
+            terminal.printLine("Control total: " + run.controlTotal()
+                    + (run.controlTotal().equals("none") ? ", so rows that its file lacked would not be missed" : ""));
+        }
+        if (run.period() != null) {
+            terminal.printLine("Period: %s, %s".formatted(run.period(), run.runType()));
+        }
+        if (!run.corrects().isEmpty()) {
+            terminal.printLine("Corrects: " + String.join(", ", run.corrects()));
+        }
         Attribution cancellation = run.cancellation();
         if (cancellation != null) {
             terminal.printLine("Cancelled by %s: %s".formatted(cancellation.actor(), cancellation.reason()));

@@ -8,6 +8,7 @@ import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.model.ControlTotal;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.BankScheme;
@@ -137,8 +138,12 @@ final class ControlTotals {
                 >= Long.toString(amountMinor).length();
     }
 
-    /** Throws unless every expectation holds. {@code sums} are those of the file's payouts, by currency. */
-    void verifyFile(long rowCount, Map<String, Sum> sums) {
+    /**
+     * Throws unless every expectation holds. {@code sums} are those of the file's payouts, by currency. Returns the control
+     * total, or null if neither a count nor totals cover the whole file.
+     */
+    @Nullable
+    ControlTotal verifyFile(long rowCount, Map<String, Sum> sums) {
         if (options.expectedCount != null && options.expectedCount != rowCount) {
             throw input.createError("--expect-count is %d, but the file has %d payouts. Nothing was sent."
                     .formatted(options.expectedCount, rowCount));
@@ -164,8 +169,22 @@ final class ControlTotals {
                 unverifiedCurrencies.forEach(this::checkForUnlabelledTotal);
             }
         }
-        // A total proves only that the amounts are whole.
-        checkLastRow(options.expectedTotals.isEmpty() ? unverifiedCurrencies : Set.of());
+        if (!options.expectedTotals.isEmpty()) {
+            unverifiedCurrencies.clear();
+        }
+        boolean hasControlTotal = options.expectedCount != null || unverifiedCurrencies.isEmpty();
+        checkLastRow(unverifiedCurrencies, hasControlTotal);
+        return hasControlTotal
+                ? new ControlTotal(options.expectedCount, unverifiedCurrencies.isEmpty() ? listAmounts(sums) : null)
+                : null;
+    }
+
+    /** A sum that equals a parsed total fits a long. */
+    private static List<ControlTotal.Amount> listAmounts(Map<String, Sum> sums) {
+        return sums.entrySet().stream()
+                .map(sum -> new ControlTotal.Amount(
+                        sum.getKey(), sum.getValue().getAmountMinor().longValueExact()))
+                .toList();
     }
 
     private void checkForUnlabelledTotal(String currency) {
@@ -179,16 +198,11 @@ final class ControlTotals {
         }
     }
 
-    /** Returns whether the file has a count or a total that {@link #verifyFile} compares with its rows. */
-    boolean hasControlTotal() {
-        return options.expectedCount != null || !options.expectedTotals.isEmpty() || !totalRows.isEmpty();
-    }
-
     /**
      * A last row without a line break needs proof of two things: that no row follows it, which is a control total, and that its
      * last cell is whole.
      */
-    private void checkLastRow(Set<String> unverifiedCurrencies) {
+    private void checkLastRow(Set<String> unverifiedCurrencies, boolean hasControlTotal) {
         CsvInput.Row row = requireNonNull(lastPayoutRow);
         PayoutRequest request = requireNonNull(lastPayout);
         char lastCharacter = input.getLastCharacter();
@@ -206,7 +220,7 @@ final class ControlTotals {
             mayBeCut = TEXT_COLUMNS.contains(column) || keyColumns.contains(column) || otherColumns.isChecked(column);
         }
         mayBeCut &= lastCharacter != '"';
-        if (mayBeCut || !hasControlTotal()) {
+        if (mayBeCut || !hasControlTotal) {
             throw input.createError(
                     "the file may be truncated: it ends without a line break, in the %s of row %d. If it is whole, end it with a line break%s. Nothing was sent."
                             .formatted(

@@ -3,35 +3,25 @@ package dev.payoutdb.cli.pay;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.LocalClusterAccess;
-import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.ClientOptions;
-import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
-import dev.payoutdb.client.Result;
-import dev.payoutdb.client.model.ManifestResult;
-import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
-import dev.payoutdb.core.text.CsvCells;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,32 +32,23 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The reference payout job. */
+/** The reference payout job. It reads a file, has the cluster admit it, and submits its rows. */
 @Command(
         name = "pay",
         description = {
-            "Validate a CSV file, and then submit its payouts. Running it again is safe.",
-            "Columns: idempotency_key (or --pay-run), account_id, amount in major units, currency, routing_number (unless the account is an IBAN), account_number, holder_name, and optionally reference and replaces."
+            "Validate a CSV file, have the cluster compare it with earlier files, and then submit its payouts. Running it again is safe.",
+            "Columns: idempotency_key (or --pay-run), account_id, amount in major units, currency, routing_number (unless the account is an IBAN), account_number, holder_name, and optionally split, reference and replaces."
         })
 public final class PayCommand extends ClientCommand {
     private static final int PREVIEW_ROW_COUNT = 10;
 
     private final RouterDelay routerDelay = new RouterDelay();
-    private final ManifestGuard manifestGuard = new ManifestGuard();
 
     @Parameters(paramLabel = "FILE")
     private Path path;
 
     @Mixin
     private PayrollOptions options;
-
-    @Option(names = "--dry-run", description = "Validate, and show the first rows and the totals. It needs no cluster.")
-    private boolean isDryRun;
-
-    @Option(
-            names = "--add-rows",
-            description = "Accept keys that the pay run does not have yet, unless a row repeats one of its wages.")
-    private boolean addsRows;
 
     @Option(names = "--wait", description = "Wait until every row is settled. Exits with 0 only if all are paid.")
     private boolean waits;
@@ -79,22 +60,11 @@ public final class PayCommand extends ClientCommand {
             description = "End --wait when no row has settled for this many seconds. Default: ${DEFAULT-VALUE}.")
     private int waitTimeoutSeconds;
 
-    @Option(names = "--report", paramLabel = "F", description = "Write every invalid or failed row to this CSV file.")
+    @Option(
+            names = "--report",
+            paramLabel = "F",
+            description = "Write every invalid or failed row, or every finding, to this CSV file.")
     private @Nullable Path reportPath;
-
-    @Option(
-            names = "--batch-size",
-            paramLabel = "N",
-            defaultValue = "1000",
-            description = "Rows in a request. Default: ${DEFAULT-VALUE}.")
-    private int batchSize;
-
-    @Option(
-            names = "--concurrency",
-            paramLabel = "N",
-            defaultValue = "16",
-            description = "Requests in progress. Default: ${DEFAULT-VALUE}.")
-    private int concurrency;
 
     @Override
     protected boolean isLongRunning() {
@@ -106,15 +76,35 @@ public final class PayCommand extends ClientCommand {
         if (RequestFile.hasExtension(path)) {
             return payRequestFile();
         }
-        checkUsage(batchSize >= 1 && batchSize <= 10_000, "--batch-size must be from 1 to 10000");
-        checkUsage(concurrency >= 1 && concurrency <= 256, "--concurrency must be from 1 to 256");
+        checkOptions();
+        // The client makes no retries. All steps share it, so that each knows a proxy's Retry-After.
+        try (PendingFile report = reportPath == null ? null : new PendingFile(reportPath);
+                Payroll payroll = new Payroll(options);
+                PayoutdbClient client = options.isDryRun && !hasConnection()
+                        ? null
+                        : new PayoutdbClient(createPayOptions().setRetryTimeout(Duration.ZERO))) {
+            int exitCode = runPayroll(payroll, new RowProblems(report == null ? null : report.getOutput()), client);
+            if (report != null) {
+                report.commit();
+            }
+            return exitCode;
+        }
+    }
+
+    private void checkOptions() throws IOException {
+        checkUsage(options.batchSize >= 1 && options.batchSize <= 10_000, "--batch-size must be from 1 to 10000");
+        checkUsage(options.concurrency >= 1 && options.concurrency <= 256, "--concurrency must be from 1 to 256");
         checkUsage(
                 options.payRun == null || (!options.payRun.isEmpty() && options.payRun.equals(options.payRun.strip())),
                 "--pay-run must not be empty, or start or end with a space");
         checkUsage(
                 options.payRun == null || PayRunId.isDecodedReliably(options.payRun),
                 "--pay-run has characters that this locale cannot decode, so its keys would differ from those of other runs. Set LC_ALL=C.UTF-8, and give the ID in UTF-8.");
-        checkUsage(!addsRows || options.payRun != null, "--add-rows needs --pay-run");
+        checkUsage(!options.addsRows || options.payRun != null, "--add-rows needs --pay-run");
+        checkUsage(
+                options.correctedRunIds.isEmpty() || options.payRun != null,
+                "--corrects needs --pay-run, with a new ID for the correction");
+        checkUsage(options.runType == null || options.period != null, "--run-type needs --period");
         checkUsage(waitTimeoutSeconds >= 0, "--wait-timeout must be at least 0");
         List<String> runIds = Streams.concat(
                         Stream.ofNullable(options.payRun),
@@ -131,73 +121,37 @@ public final class PayCommand extends ClientCommand {
                 checkUsage(false, requireNonNull(error.getMessage()));
             }
         }
-        checkUsage(options.splitColumn == null || options.payRun != null, "--split-column needs --pay-run");
         checkUsage(
                 reportPath == null
                         || !Files.exists(reportPath)
                         || !Files.exists(path)
                         || !Files.isSameFile(reportPath, path),
                 "--report must not be FILE");
-        ClientOptions clientOptions = isDryRun
-                ? null
-                : createClientOptions(LocalClusterAccess::clientToken)
-                        .setBatchSize(batchSize)
-                        .setEnforcesProxyDelay(true)
-                        .setFailureListener(routerDelay::recordFailure);
-        try (PendingFile report = reportPath == null ? null : new PendingFile(reportPath);
-                Payroll payroll = new Payroll();
-                PayoutdbClient client = clientOptions == null
-                        ? null
-                        : new PayoutdbClient(clientOptions.setRetryTimeout(Duration.ZERO))) {
-            int exitCode = runPayroll(
-                    payroll,
-                    new RowProblems(report == null ? null : report.getOutput()),
-                    client,
-                    clientOptions,
-                    getTerminal());
-            if (report != null) {
-                report.commit();
-            }
-            return exitCode;
-        }
     }
 
-    /** {@code client} makes no retries. The checks and the submissions share it, so that both know a proxy's {@code Retry-After}. */
-    private int runPayroll(
-            Payroll payroll,
-            RowProblems problems,
-            @Nullable PayoutdbClient client,
-            @Nullable ClientOptions clientOptions,
-            Terminal terminal)
+    private ClientOptions createPayOptions() throws IOException {
+        return createClientOptions(LocalClusterAccess::clientToken)
+                .setBatchSize(options.batchSize)
+                .setEnforcesProxyDelay(true)
+                .setFailureListener(routerDelay::recordFailure);
+    }
+
+    private int runPayroll(Payroll payroll, RowProblems problems, @Nullable PayoutdbClient client)
             throws IOException, InterruptedException {
+        Terminal terminal = getTerminal();
         try (Progress progress = terminal.startProgress("Validating", 0)) {
-            payroll.readFile(path, options, problems, progress);
+            payroll.readFile(path, problems, progress);
         }
-        if (!payroll.getIgnoredColumns().isEmpty()) {
-            terminal.printNote("warning: These columns are ignored: " + String.join(", ", payroll.getIgnoredColumns()));
-        }
-        ReceiptLogWait receiptLogWait =
-                new ReceiptLogWait(terminal, hasRetryTimeoutOption() ? Duration.ZERO : ReceiptLogWait.DEFAULT_TIMEOUT);
-        if (client != null && options.payRun != null && problems.getCount() == 0) {
-            receiptLogWait.awaitProbe(
-                    client.openSession().openPayRun(options.payRun)::getManifestStatus, getRetryTimeout(), routerDelay);
-        }
-        if (clientOptions != null && problems.getCount() == 0) {
-            payroll.getEarlierPayments().getCancelledRuns().verifyNamedRuns(() -> createRetryingClient(clientOptions));
-        }
-        Problem checkError = payroll.getEarlierPayments()
-                .checkFile(
-                        client,
-                        payroll,
-                        problems,
-                        problems.getCount() == 0 ? getRetryTimeout() : Duration.ZERO,
-                        routerDelay);
-        if (clientOptions != null && options.payRun != null && problems.getCount() == 0) {
-            if (checkError != null) {
-                throw PayoutdbException.create(checkError);
-            }
-            try (PayoutdbClient retryingClient = createRetryingClient(clientOptions)) {
-                registerKeys(retryingClient, options.payRun, payroll, problems);
+        RequestRetrier retrier = new RequestRetrier(
+                problems.getCount() == 0 ? getRetryTimeout() : Duration.ZERO,
+                new ReceiptLogWait(terminal, hasRetryTimeoutOption() ? Duration.ZERO : ReceiptLogWait.DEFAULT_TIMEOUT),
+                routerDelay);
+        StoredKeys storedKeys = new StoredKeys(client, retrier);
+        try {
+            storedKeys.checkReplayedRows(payroll, problems);
+        } catch (PayoutdbException error) {
+            if (problems.getCount() == 0) {
+                throw error;
             }
         }
         if (problems.getCount() > 0) {
@@ -206,61 +160,73 @@ public final class PayCommand extends ClientCommand {
                     .formatted(Text.formatCount(problems.getCount()), Text.formatCount(payroll.getRowCount())));
             return ExitCodes.INVALID_INPUT;
         }
-        if (client == null || clientOptions == null) {
-            payroll.rewindRows();
-            createReport(payroll, problems)
-                    .print(Map.of("valid", payroll.getTotals()), payroll.readRows(PREVIEW_ROW_COUNT));
-            terminal.printNote("Dry run: nothing was sent.");
-            return ExitCodes.OK;
+        if (client == null) {
+            return printDryRun(
+                    payroll, problems, "No cluster is named, so the file was not compared with earlier ones.");
+        }
+        storedKeys.resolveMarkedKeys(payroll);
+        NamedRuns namedRuns = new NamedRuns(client, retrier, options, terminal);
+        namedRuns.prepareRuns();
+        FileAdmission.Refusal refusal = new FileAdmission(client, retrier, payroll, options, terminal).admitFile();
+        if (refusal != null) {
+            FindingAdvice advice = new FindingAdvice(refusal, options.correctedRunIds);
+            advice.addProblems(payroll, problems);
+            createReport(payroll, problems).printRefusal(refusal.confirmation());
+            advice.printAdvice(terminal);
+            return ExitCodes.INVALID_INPUT;
+        }
+        if (options.isDryRun) {
+            return printDryRun(payroll, problems, "The cluster would admit the file.");
         }
         try (RowResults results = new RowResults(problems, options.payRun)) {
-            return sendPayroll(payroll, problems, results, client, clientOptions, receiptLogWait, checkError, terminal);
+            Problem stopCause = sendPayroll(payroll, results, client, retrier);
+            if (stopCause == null && problems.getCount() == 0) {
+                namedRuns.closeCorrectedRuns();
+            }
+            return waits && problems.getCount() == 0
+                    ? awaitSettlement(payroll, problems, results)
+                    : printResults(payroll, problems, results, stopCause);
         }
     }
 
-    private PayoutdbClient createRetryingClient(ClientOptions clientOptions) {
-        return new PayoutdbClient(clientOptions.setRetryTimeout(getRetryTimeout()));
+    private int printDryRun(Payroll payroll, RowProblems problems, String conclusion) throws IOException {
+        payroll.rewindRows();
+        createReport(payroll, problems)
+                .print(Map.of("valid", payroll.getTotals()), payroll.readRows(PREVIEW_ROW_COUNT));
+        getTerminal().printNote("Dry run: nothing was sent. " + conclusion);
+        return ExitCodes.OK;
     }
 
-    private int sendPayroll(
-            Payroll payroll,
-            RowProblems problems,
-            RowResults results,
-            PayoutdbClient client,
-            ClientOptions clientOptions,
-            ReceiptLogWait receiptLogWait,
-            @Nullable Problem checkError,
-            Terminal terminal)
+    /** Returns the error that left rows unsent or unknown, or null if there is none. */
+    private @Nullable Problem sendPayroll(
+            Payroll payroll, RowResults results, PayoutdbClient client, RequestRetrier retrier)
             throws IOException, InterruptedException {
         payroll.rewindRows();
-        Problem stopCause;
-        try (Progress progress = terminal.startProgress("Paying", payroll.getRowCount())) {
+        try (Progress progress = getTerminal().startProgress("Paying", payroll.getRowCount())) {
+            // The batches share no session, so a forced failover cannot invalidate a token.
             PayrollSender sender = new PayrollSender(
-                    rows -> submitRows(client, payroll.getEarlierPayments(), rows),
+                    rows -> client.openSession()
+                            .submitPayouts(
+                                    rows.stream().map(payroll::createRequest).toList()),
                     results,
                     getRetryTimeout(),
-                    receiptLogWait,
+                    retrier.receiptLogWait(),
                     routerDelay,
                     progress);
-            if (checkError != null) {
-                sender.setStopCause(checkError);
-            }
-            stopCause = sender.sendPayroll(payroll, batchSize, concurrency);
+            Problem stopCause = sender.sendPayroll(payroll, options.batchSize, options.concurrency);
             results.followReplacements(client.openSession().withMaxStaleness(Duration.ZERO)::lookUpPayouts);
+            checkState(
+                    results.countRows() == payroll.getRowCount(),
+                    "%s of %s rows have a result",
+                    results.countRows(),
+                    payroll.getRowCount());
+            return stopCause;
         }
-        checkState(
-                results.countRows() == payroll.getRowCount(),
-                "%s of %s rows have a result",
-                results.countRows(),
-                payroll.getRowCount());
-        if (stopCause == null && problems.getCount() == 0) {
-            payroll.getEarlierPayments()
-                    .getCancelledRuns()
-                    .closeRuns(() -> createRetryingClient(clientOptions), payroll, terminal);
-        }
-        if (waits && problems.getCount() == 0) {
-            return awaitSettlement(payroll, problems, results, clientOptions.setRetryTimeout(getRetryTimeout()));
-        }
+    }
+
+    private int printResults(Payroll payroll, RowProblems problems, RowResults results, @Nullable Problem stopCause)
+            throws IOException {
+        Terminal terminal = getTerminal();
         results.reportUnpaidRows();
         createReport(payroll, problems).print(results.getTotals(), List.of());
         results.getRemarkCounts()
@@ -277,149 +243,10 @@ public final class PayCommand extends ClientCommand {
         return problems.getCount() > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
     }
 
-    /** Makes one attempt at {@code rows}. A row that an unavailable shard has left unchecked is checked first. */
-    private List<Result> submitRows(PayoutdbClient client, EarlierPayments earlierPayments, List<PayrollRow> rows) {
-        Map<Long, Problem> errors = earlierPayments.checkRows(client, rows);
-        Map<String, String> unmarkedKeys = findMarkedReplacedKeys(client, rows);
-        long startedAtNanos = System.nanoTime();
-        manifestGuard
-                .findError(client)
-                .ifPresent(error -> rows.forEach(row -> errors.putIfAbsent(row.rowNumber(), error)));
-        // The batches share no session, so a forced failover cannot invalidate a token.
-        Iterator<Result> results = client.openSession()
-                .submitPayouts(rows.stream()
-                        .filter(row -> !errors.containsKey(row.rowNumber()))
-                        .map(row -> createRequest(row.request(), unmarkedKeys))
-                        .toList())
-                .iterator();
-        List<Result> rowResults = new ArrayList<>();
-        for (PayrollRow row : rows) {
-            Problem error = errors.get(row.rowNumber());
-            rowResults.add(error == null ? results.next() : new Result(null, error));
-        }
-        if (rowResults.stream()
-                .anyMatch(result -> result.payout() != null && !result.payout().replayed())) {
-            manifestGuard.recordProgress(startedAtNanos);
-        }
-        if (options.payRun != null) {
-            AddedKeys.annotateRefusedRows(client, options.payRun, rows, rowResults);
-        }
-        return rowResults;
-    }
-
-    /** Maps each {@code replaces} that has an export's apostrophe, and is no stored key, to the key without it. */
-    private static Map<String, String> findMarkedReplacedKeys(PayoutdbClient client, List<PayrollRow> rows) {
-        List<String> keys = rows.stream()
-                .map(row -> Strings.nullToEmpty(row.request().replaces()))
-                .filter(key -> key.length() > 1 && key.startsWith("'"))
-                .toList();
-        List<Result> results = PayoutLookup.lookUpPayouts(client, keys);
-        Map<String, String> unmarkedKeys = new HashMap<>();
-        for (int index = 0; index < keys.size(); index++) {
-            Problem error = results.get(index).error();
-            if (error != null && PayoutLookup.isAbsence(error)) {
-                unmarkedKeys.put(keys.get(index), CsvCells.removeTextMarker(keys.get(index)));
-            }
-        }
-        return unmarkedKeys;
-    }
-
-    private PayoutRequest createRequest(PayoutRequest request, Map<String, String> unmarkedKeys) {
-        return new PayoutRequest(
-                request.idempotencyKey(),
-                request.accountId(),
-                request.amountMinor(),
-                request.currency(),
-                request.destination(),
-                request.reference(),
-                request.metadata(),
-                unmarkedKeys.getOrDefault(request.replaces(), request.replaces()),
-                options.payRun);
-    }
-
-    /** Commits the file's keys to the run's manifest, or adds the rows that the run cannot take to {@code problems}. */
-    private void registerKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
-            throws IOException, InterruptedException {
-        PayRunClient payRun = client.openSession().openPayRun(payRunId);
-        Iterable<String> keys = () ->
-                payroll.streamRows().map(row -> row.request().idempotencyKey()).iterator();
-        ManifestResult result = payRun.registerKeys(keys, false);
-        if (result.accepted()) {
-            // A later file may have paid a row that this file registered and has not sent yet.
-            long version = payRun.getManifestStatus().version();
-            if (version > 1) {
-                resumeFile(client, payRunId, payroll, problems);
-            } else {
-                manifestGuard.setComparedVersion(payRunId, version);
-            }
-            return;
-        }
-        if (addsRows) {
-            addKeys(client, payRunId, payroll, problems);
-            return;
-        }
-        Iterator<PayrollRow> rows = payroll.streamRows().iterator();
-        for (int index = 0; rows.hasNext(); index++) {
-            PayrollRow row = rows.next();
-            if (result.newKeyIndexes().get(index)) {
-                String key = row.request().idempotencyKey();
-                problems.add(new RowProblems.RowProblem(
-                        row.rowNumber(),
-                        key,
-                        "invalid",
-                        "the pay run's earlier files lack the key %s. If a spreadsheet has rewritten an ID, this would pay twice. If the row is new, pass --add-rows."
-                                .formatted(key)));
-            }
-        }
-        checkState(problems.getCount() > 0, "The manifest refused the file without naming a row");
-    }
-
-    /** Compares the rows again whenever another file has added its keys in the meantime. */
-    private void addKeys(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
-            throws IOException, InterruptedException {
-        PayRunClient payRun = client.openSession().openPayRun(payRunId);
-        while (true) {
-            long version = AddedKeys.awaitOtherFiles(payRun, 0);
-            compareWithRun(client, payRunId, payroll, problems);
-            Iterable<String> keys = AddedKeys.selectKeys(client, payRunId, payroll, problems);
-            if (problems.getCount() > 0 || payRun.addKeys(keys, version).accepted()) {
-                // The reservation and the key set take at most one version each.
-                manifestGuard.setComparedVersion(
-                        payRunId, Math.min(payRun.getManifestStatus().version(), version + 2));
-                return;
-            }
-        }
-    }
-
-    /** As {@link #addKeys}, for a file whose keys the run already has. */
-    private void resumeFile(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
-            throws IOException, InterruptedException {
-        PayRunClient payRun = client.openSession().openPayRun(payRunId);
-        while (true) {
-            long unsentCount = AddedKeys.countUnsentRows(client, payroll);
-            if (unsentCount == 0) {
-                return;
-            }
-            long version = AddedKeys.awaitOtherFiles(payRun, unsentCount);
-            compareWithRun(client, payRunId, payroll, problems);
-            if (problems.getCount() > 0 || payRun.incrementManifestVersion(version)) {
-                manifestGuard.setComparedVersion(payRunId, version + 1);
-                return;
-            }
-        }
-    }
-
-    private static void compareWithRun(PayoutdbClient client, String payRunId, Payroll payroll, RowProblems problems)
-            throws IOException {
-        try (AddedRows addedRows = new AddedRows(client, payRunId, payroll.getRowCount())) {
-            addedRows.checkRows(payroll, problems);
-        }
-    }
-
-    private int awaitSettlement(Payroll payroll, RowProblems problems, RowResults results, ClientOptions clientOptions)
+    private int awaitSettlement(Payroll payroll, RowProblems problems, RowResults results)
             throws IOException, InterruptedException {
         Map<String, Map<String, Sum>> totals = results.getTotals();
-        try (PayoutdbClient client = new PayoutdbClient(clientOptions);
+        try (PayoutdbClient client = new PayoutdbClient(createPayOptions());
                 Progress progress = getTerminal().startProgress("Waiting for the bank", payroll.getRowCount())) {
             totals.putAll(new SettlementWaiter(client, problems, Duration.ofSeconds(waitTimeoutSeconds))
                     .awaitSettlement(payroll, progress));
@@ -429,7 +256,7 @@ public final class PayCommand extends ClientCommand {
     }
 
     private PayReport createReport(Payroll payroll, RowProblems problems) {
-        return new PayReport(payroll, problems, getTerminal(), isDryRun, json);
+        return new PayReport(payroll, problems, getTerminal(), options.isDryRun, json);
     }
 
     private int payRequestFile() throws IOException {
@@ -439,7 +266,7 @@ public final class PayCommand extends ClientCommand {
         RequestFileSender sender = new RequestFileSender(options, getTerminal(), json);
         try (RequestFile file = new RequestFile(path)) {
             file.readFile(options.expectedCount);
-            if (isDryRun) {
+            if (options.isDryRun) {
                 return sender.printDryRun(file);
             }
             try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::clientToken))) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Prints the result of {@code pay}, as tables or as JSON. */
 record PayReport(Payroll payroll, RowProblems problems, Terminal terminal, boolean isDryRun, boolean json) {
@@ -24,7 +25,8 @@ record PayReport(Payroll payroll, RowProblems problems, Terminal terminal, boole
             List<String> ignoredColumns,
             long problemCount,
             List<RowProblems.RowProblem> problems,
-            List<PreviewRow> firstRows) {}
+            List<PreviewRow> firstRows,
+            @Nullable String confirmation) {}
 
     /** A row of a dry run. {@code accountNumber} is masked. */
     record PreviewRow(
@@ -44,6 +46,16 @@ record PayReport(Payroll payroll, RowProblems problems, Terminal terminal, boole
     }
 
     void print(Map<String, Map<String, Sum>> sumsByResult, List<PayrollRow> firstRows) {
+        printReport(sumsByResult, firstRows, null);
+    }
+
+    /** Prints the findings of a refused file. */
+    void printRefusal(@Nullable String confirmation) {
+        printReport(Map.of(), List.of(), confirmation);
+    }
+
+    private void printReport(
+            Map<String, Map<String, Sum>> sumsByResult, List<PayrollRow> firstRows, @Nullable String confirmation) {
         List<PreviewRow> preview =
                 firstRows.stream().map(PayReport::createPreview).toList();
         Map<String, Long> counts = new LinkedHashMap<>();
@@ -66,7 +78,8 @@ record PayReport(Payroll payroll, RowProblems problems, Terminal terminal, boole
                     payroll.getIgnoredColumns(),
                     problems.getCount(),
                     problems.getFirstProblems(),
-                    preview));
+                    preview,
+                    confirmation));
             return;
         }
         for (RowProblems.RowProblem problem : problems.getFirstProblems()) {
@@ -81,7 +94,7 @@ record PayReport(Payroll payroll, RowProblems problems, Terminal terminal, boole
         long omittedCount = problems.getCount() - problems.getFirstProblems().size();
         if (omittedCount > 0) {
             terminal.printNote(
-                    "%s more rows are not shown. --report F lists all.".formatted(Text.formatCount(omittedCount)));
+                    "%s more are not shown. --report F lists all.".formatted(Text.formatCount(omittedCount)));
         }
         if (!preview.isEmpty()) {
             Table table = new Table(">ROW", "KEY", ">AMOUNT", "CURRENCY", "HOLDER", "ACCOUNT");

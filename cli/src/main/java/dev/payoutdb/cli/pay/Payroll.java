@@ -8,7 +8,9 @@ import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.SpillPartitions;
 import dev.payoutdb.cli.support.Sum;
+import dev.payoutdb.client.model.ControlTotal;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.text.CsvCells;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -21,6 +23,7 @@ import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Payroll implements Closeable {
     private static final int MIN_ROW_BYTES = 50;
+    private static final int MAX_ROW_COUNT = 10_000_000;
     private static final int STREAM_BATCH_SIZE = 1_000;
     /** The rows of this much text are parsed in parallel. */
     private static final int CHUNK_CHARACTERS = 1 << 20;
@@ -45,19 +49,25 @@ final class Payroll implements Closeable {
     private final Map<String, Sum> totals = new TreeMap<>();
     private final Map<String, Long> firstRowsByCurrency = new TreeMap<>();
     private List<String> ignoredColumns = List.of();
-    private @Nullable EarlierPayments earlierPayments;
+    private final PayrollOptions options;
+    private @Nullable ControlTotal controlTotal;
+    private boolean hasReplayOnlyRows;
+    private boolean hasMarkedReplacedKeys;
+    private Set<String> storedMarkedKeys = Set.of();
+    private int validRowCount;
     private long rowCount;
 
-    Payroll() throws IOException {}
+    Payroll(PayrollOptions options) throws IOException {
+        this.options = options;
+    }
 
     /** Reads the file, and adds each invalid or repeated row to {@code problems}. */
-    void readFile(Path path, PayrollOptions options, RowProblems problems, Progress progress) throws IOException {
+    void readFile(Path path, RowProblems problems, Progress progress) throws IOException {
         try (CsvInput input = new CsvInput(path, options.csv, RowParser.REQUIRED_COLUMNS);
                 SpillPartitions<KeyRow> keys =
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, new KeyRowCodec())) {
             RowParser parser = new RowParser(input, options);
             ignoredColumns = parser.getIgnoredColumns();
-            earlierPayments = new EarlierPayments(options, parser.derivesKeys(), ignoredColumns);
             ControlTotals controlTotals =
                     new ControlTotals(input, options, parser.getKeyColumns(), parser.getOtherColumns());
             for (List<CsvInput.Row> chunk = readChunk(input); !chunk.isEmpty(); chunk = readChunk(input)) {
@@ -68,6 +78,9 @@ final class Payroll implements Closeable {
                     addRow(row, controlTotals, keys, problems);
                 }
                 rowCount += chunk.size();
+                if (rowCount > MAX_ROW_COUNT) {
+                    throw input.createError("the file has more than %,d rows. Divide it.".formatted(MAX_ROW_COUNT));
+                }
                 progress.advance(chunk.size());
             }
             if (rowCount == 0) {
@@ -85,7 +98,7 @@ final class Payroll implements Closeable {
             }
             if (problems.getCount() == 0) {
                 notation.verifyFile(input);
-                controlTotals.verifyFile(rowCount, totals);
+                controlTotal = controlTotals.verifyFile(rowCount, totals);
             }
         }
     }
@@ -122,11 +135,13 @@ final class Payroll implements Closeable {
             problems.add(new RowProblems.RowProblem(source.number(), "", "invalid", result.cause()));
             return;
         }
-        PayoutRequest request = parsed.row().request();
-        rows.append(parsed.row());
+        PayoutRequest request = parsed.request();
+        PayrollRow row = new PayrollRow(validRowCount++, source.number(), request, parsed.creationRefusal());
+        rows.append(row);
+        hasReplayOnlyRows |= row.creationRefusal() != null;
+        hasMarkedReplacedKeys |= row.hasMarkedReplacedKey();
         notation.addAmount(source, request.currency(), parsed.evidence());
         controlTotals.addPayout(source, request);
-        getEarlierPayments().addRow(parsed.row());
         keys.append(request.idempotencyKey(), new KeyRow(request.idempotencyKey(), source.number()));
         firstRowsByCurrency.putIfAbsent(request.currency(), source.number());
         totals.computeIfAbsent(request.currency(), _ -> new Sum()).add(request.amountMinor());
@@ -165,8 +180,40 @@ final class Payroll implements Closeable {
                 .flatMap(List::stream);
     }
 
-    EarlierPayments getEarlierPayments() {
-        return requireNonNull(earlierPayments, "readFile() was not called");
+    /** Returns what is uploaded and submitted for {@code row}. */
+    PayoutRequest createRequest(PayrollRow row) {
+        PayoutRequest request = row.request();
+        String replaces = request.replaces();
+        return new PayoutRequest(
+                request.idempotencyKey(),
+                request.accountId(),
+                request.amountMinor(),
+                request.currency(),
+                request.destination(),
+                request.reference(),
+                null,
+                replaces != null && row.hasMarkedReplacedKey() && !storedMarkedKeys.contains(replaces)
+                        ? CsvCells.removeTextMarker(replaces)
+                        : replaces,
+                options.payRun,
+                request.split());
+    }
+
+    boolean hasReplayOnlyRows() {
+        return hasReplayOnlyRows;
+    }
+
+    boolean hasMarkedReplacedKeys() {
+        return hasMarkedReplacedKeys;
+    }
+
+    void setStoredMarkedKeys(Set<String> keys) {
+        storedMarkedKeys = keys;
+    }
+
+    @Nullable
+    ControlTotal getControlTotal() {
+        return controlTotal;
     }
 
     long getRowCount() {

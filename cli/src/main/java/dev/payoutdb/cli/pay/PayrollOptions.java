@@ -1,13 +1,19 @@
 package dev.payoutdb.cli.pay;
 
 import dev.payoutdb.cli.csv.CsvOptions;
+import dev.payoutdb.client.model.PayPeriod;
+import dev.payoutdb.client.model.RunType;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
-/** How a payroll file is read. */
+/** How a payroll file is read, and what its user states about it. */
 final class PayrollOptions {
     @Option(
             names = "--pay-run",
@@ -18,10 +24,44 @@ final class PayrollOptions {
     String payRun;
 
     @Option(
+            names = "--period",
+            paramLabel = "START..END",
+            converter = PeriodConverter.class,
+            description =
+                    "The days that the run pays for, as in 2027-01-01..2027-01-31. Runs of different periods never count as repetitions.")
+    @Nullable
+    PayPeriod period;
+
+    @Option(
+            names = "--run-type",
+            paramLabel = "TYPE",
+            description = "With --period: ${COMPLETION-CANDIDATES}. Default: regular.")
+    @Nullable
+    RunType runType;
+
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Validate, and show the first rows and the totals. If a cluster is named, also ask it for findings.")
+    boolean isDryRun;
+
+    @Option(
+            names = "--confirm",
+            paramLabel = "DIGEST",
+            description =
+                    "Pay a refused file, if its rows and its findings are still those of the refusal that gave this digest.")
+    @Nullable
+    String confirmation;
+
+    @Option(
+            names = "--add-rows",
+            description = "Accept keys that the pay run does not have yet, unless a row repeats one of its wages.")
+    boolean addsRows;
+
+    @Option(
             names = "--split-column",
             paramLabel = "NAME",
-            description =
-                    "With --pay-run, the column that tells an account's payouts apart. Default: split, if the file has it.")
+            description = "The column that tells an account's payouts apart. Default: split, if the file has it.")
     @Nullable
     String splitColumn;
 
@@ -54,33 +94,32 @@ final class PayrollOptions {
 
     @Option(
             names = "--allow-similar-keys",
-            description = "Pay a row although its key resembles that of an earlier payout to its account.")
+            description = "Pay a row although an earlier row with its bank numbers has another spelling of its key.")
     boolean allowsSimilarKeys;
 
     @Option(
             names = "--allow-repeated-wages",
             description =
-                    "Compare this file only with the cancelled runs that it corrects. Later files are still compared.")
+                    "The rows are new wages, even if they equal recent ones. Prefer --period, which still finds a repeated file.")
     boolean allowsRepeatedWages;
 
     @Option(
             names = "--allow-missing-rows",
             description =
-                    "Accept a run of --corrects that may lack rows. The file is still compared with the rows that the run has.")
+                    "Accept a run of --corrects that may omit paid rows, as after a restore. The file is still compared with the rows that the run has.")
     boolean allowsMissingRows;
 
     @Option(
             names = "--corrects",
             paramLabel = "ID",
             description =
-                    "The file corrects this cancelled run. Refuse the rows that the run has paid, and close it once the file is committed.")
+                    "The file corrects this cancelled run. Each row replaces a stopped wage, and the run is closed once the file is committed.")
     List<String> correctedRunIds = new ArrayList<>();
 
     @Option(
             names = "--close-run",
             paramLabel = "ID",
-            description =
-                    "This cancelled run needs no further corrected file. Equal rows in this and later files are new wages.")
+            description = "This cancelled run needs no further corrected file. Close it before the file is compared.")
     List<String> closedRunIds = new ArrayList<>();
 
     @Option(
@@ -96,4 +135,23 @@ final class PayrollOptions {
             description =
                     "Send nothing unless the payouts add up to this amount in major units. Repeat it for each currency.")
     List<String> expectedTotals = new ArrayList<>();
+
+    @Option(names = "--batch-size", paramLabel = "N", description = "Rows in a request. Default: ${DEFAULT-VALUE}.")
+    int batchSize = 1_000;
+
+    @Option(names = "--concurrency", paramLabel = "N", description = "Requests in progress. Default: ${DEFAULT-VALUE}.")
+    int concurrency = 16;
+
+    static final class PeriodConverter implements ITypeConverter<PayPeriod> {
+        @Override
+        public PayPeriod convert(String text) {
+            String[] dates = text.split("\\.\\.", 2);
+            try {
+                return new PayPeriod(LocalDate.parse(dates[0]), LocalDate.parse(dates[dates.length - 1]));
+            } catch (DateTimeParseException | IllegalArgumentException _) {
+                throw new TypeConversionException(
+                        "'%s' must be a day, or a first and a last day, as in 2027-01-01..2027-01-31".formatted(text));
+            }
+        }
+    }
 }

@@ -1,8 +1,6 @@
 package dev.payoutdb.cli.pay;
 
 import com.google.common.base.Strings;
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.ImmutableLongArray;
 import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
@@ -14,14 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A valid row of a payroll file. With a {@code creationRefusal}, it is valid only as the replay of a stored payout.
  *
- * @param ignoredCellHashes the hash of the cell in each ignored column, or empty unless the key is derived
+ * @param index counts the file's payouts from 0, as the API does
+ * @param rowNumber counts the file's rows from 1, as a spreadsheet does
  */
 record PayrollRow(
-        long rowNumber, PayoutRequest request, @Nullable String creationRefusal, ImmutableLongArray ignoredCellHashes) {
+        int index,
+        long rowNumber,
+        PayoutRequest request,
+        @Nullable String creationRefusal) {
     static final SpillFile.Codec<PayrollRow> CODEC = new SpillFile.Codec<>() {
         @Override
         public void write(DataOutput output, PayrollRow row) throws IOException {
             PayoutRequest request = row.request();
+            output.writeInt(row.index());
             output.writeLong(row.rowNumber());
             output.writeUTF(request.idempotencyKey());
             output.writeUTF(request.accountId());
@@ -32,16 +35,14 @@ record PayrollRow(
             output.writeUTF(request.destination().holderName());
             output.writeUTF(Strings.nullToEmpty(request.reference()));
             output.writeUTF(Strings.nullToEmpty(request.replaces()));
+            output.writeUTF(Strings.nullToEmpty(request.split()));
             output.writeUTF(Strings.nullToEmpty(row.creationRefusal()));
-            output.writeInt(row.ignoredCellHashes().length());
-            for (long hash : row.ignoredCellHashes().toArray()) {
-                output.writeLong(hash);
-            }
         }
 
         @Override
         public PayrollRow read(DataInput input) throws IOException {
             return new PayrollRow(
+                    input.readInt(),
                     input.readLong(),
                     new PayoutRequest(
                             input.readUTF(),
@@ -51,25 +52,16 @@ record PayrollRow(
                             new Destination(input.readUTF(), input.readUTF(), input.readUTF()),
                             Strings.emptyToNull(input.readUTF()),
                             null,
+                            Strings.emptyToNull(input.readUTF()),
+                            null,
                             Strings.emptyToNull(input.readUTF())),
-                    Strings.emptyToNull(input.readUTF()),
-                    readHashes(input));
+                    Strings.emptyToNull(input.readUTF()));
         }
     };
 
-    PayrollRow(long rowNumber, PayoutRequest request, @Nullable String creationRefusal) {
-        this(rowNumber, request, creationRefusal, ImmutableLongArray.of());
-    }
-
-    static long hashCell(String cell) {
-        return Hashing.farmHashFingerprint64().hashUnencodedChars(cell).asLong();
-    }
-
-    private static ImmutableLongArray readHashes(DataInput input) throws IOException {
-        long[] hashes = new long[input.readInt()];
-        for (int index = 0; index < hashes.length; index++) {
-            hashes[index] = input.readLong();
-        }
-        return ImmutableLongArray.copyOf(hashes);
+    /** Returns whether {@code replaces} starts with the apostrophe that an export puts before some keys. */
+    boolean hasMarkedReplacedKey() {
+        String replaces = request.replaces();
+        return replaces != null && replaces.length() > 1 && replaces.startsWith("'");
     }
 }

@@ -59,11 +59,6 @@ final class PayrollSender {
         this.progress = progress;
     }
 
-    /** Makes {@link #sendPayroll} report every row as not committed because of {@code cause}, without an attempt. */
-    void setStopCause(Problem cause) {
-        stopCause = cause;
-    }
-
     /** Returns the error that left rows unsent or unknown, or null if there is none. */
     @Nullable
     Problem sendPayroll(Payroll payroll, int batchSize, int concurrency) throws IOException, InterruptedException {
@@ -144,7 +139,6 @@ final class PayrollSender {
 
     private boolean endsJob(Problem error) {
         return RowResults.isAuthorizationError(error)
-                || error.code().equals(ManifestGuard.MANIFEST_CHANGED_CODE)
                 || (error.isTransient() && consecutiveFailureCount >= MAX_CONSECUTIVE_REFUSALS && isTimedOut());
     }
 

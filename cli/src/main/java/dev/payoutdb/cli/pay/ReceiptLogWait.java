@@ -1,8 +1,6 @@
 package dev.payoutdb.cli.pay;
 
-import com.google.common.collect.Comparators;
 import dev.payoutdb.cli.support.Terminal;
-import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.core.payout.Blockers;
 import dev.payoutdb.core.proto.Blocker;
@@ -15,7 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class ReceiptLogWait {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(30);
 
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final List<Blocker> BLOCKERS = List.of(Blocker.RESTORE_CHECK_PENDING, Blocker.FIRST_READ_PENDING);
 
     private final Terminal terminal;
@@ -39,29 +36,5 @@ final class ReceiptLogWait {
             terminal.printNote("Waiting. " + Blockers.describeBlocker(cause.get()));
         }
         return true;
-    }
-
-    /**
-     * Repeats {@code probe} until it succeeds, or fails with an error that the request after it then meets. Other transient errors
-     * may hide the wait, as while a router is down, so they are thrown only after they have lasted for {@code retryTimeout}.
-     */
-    void awaitProbe(Runnable probe, Duration retryTimeout, RouterDelay routerDelay) throws InterruptedException {
-        long retryStartNanos = System.nanoTime();
-        while (true) {
-            try {
-                probe.run();
-                return;
-            } catch (PayoutdbException error) {
-                if (extendsTimeout(error.getProblem())) {
-                    retryStartNanos = System.nanoTime();
-                } else if (!error.getProblem().isTransient() || System.nanoTime() - deadlineNanos >= 0) {
-                    return;
-                } else if (System.nanoTime() + routerDelay.getRemainingDelay().toNanos() - retryStartNanos
-                        >= retryTimeout.toNanos()) {
-                    throw error;
-                }
-            }
-            Thread.sleep(Comparators.max(RETRY_DELAY, routerDelay.getRemainingDelay()));
-        }
     }
 }

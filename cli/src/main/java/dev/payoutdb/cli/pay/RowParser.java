@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
-import com.google.common.primitives.ImmutableLongArray;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.csv.OptionalColumns;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.InvalidPayoutException;
@@ -30,7 +30,7 @@ final class RowParser {
     private static final CharMatcher ASCII_LETTERS = CharMatcher.inRange('a', 'z');
     private static final List<String> OPTIONAL_COLUMNS = List.of(KEY_COLUMN, "routing_number", "reference", "replaces");
 
-    record ParsedRow(PayrollRow row, AmountNotation.Evidence evidence) {}
+    record ParsedRow(PayoutRequest request, @Nullable String creationRefusal, AmountNotation.Evidence evidence) {}
 
     private final PayrollOptions options;
     private final AmountParser amountParser;
@@ -38,6 +38,7 @@ final class RowParser {
     private final List<String> ignoredColumns;
     private final OtherColumns otherColumns;
     private final boolean derivesKeys;
+    private final boolean readsSplit;
     private final @Nullable String payRunRefusal;
 
     RowParser(CsvInput input, PayrollOptions options) {
@@ -50,10 +51,6 @@ final class RowParser {
             throw input.createError(
                     "the header lacks the column idempotency_key. Add it, or derive the keys with --pay-run ID.");
         }
-        if (!derivesKeys && options.splitColumn != null) {
-            throw input.createError(
-                    "the file has the column idempotency_key, so --split-column has no effect. Omit it.");
-        }
         payRunRefusal = options.payRun == null ? null : PayRunId.findCreationRefusal(options.payRun);
         if (options.splitColumn != null && (splitColumn.isEmpty() || !columns.contains(splitColumn))) {
             throw input.createError("the header lacks the column of --split-column=" + options.splitColumn);
@@ -62,8 +59,12 @@ final class RowParser {
             throw input.createError(
                     "--split-column must not be amount, or a corrected amount would be paid in addition");
         }
+        // A derived key must not depend on --ignore-column.
+        readsSplit = derivesKeys
+                || !OptionalColumns.removeIgnored(List.of(splitColumn), options.csv)
+                        .isEmpty();
         List<String> usedColumns = Stream.of(
-                        REQUIRED_COLUMNS, OPTIONAL_COLUMNS, derivesKeys ? List.of(splitColumn) : List.<String>of())
+                        REQUIRED_COLUMNS, OPTIONAL_COLUMNS, readsSplit ? List.of(splitColumn) : List.<String>of())
                 .flatMap(List::stream)
                 .toList();
         otherColumns = new OtherColumns(input, options, usedColumns);
@@ -87,13 +88,9 @@ final class RowParser {
         }
     }
 
-    boolean derivesKeys() {
-        return derivesKeys;
-    }
-
-    /** Returns the columns that make up a row's key. */
+    /** Returns the columns that identify a row's wage. */
     List<String> getKeyColumns() {
-        return derivesKeys ? List.of("account_id", splitColumn) : List.of(KEY_COLUMN);
+        return derivesKeys ? List.of("account_id", splitColumn) : List.of(KEY_COLUMN, splitColumn);
     }
 
     OtherColumns getOtherColumns() {
@@ -121,9 +118,10 @@ final class RowParser {
         if (currency.getCurrencyCode().equals("USD")) {
             IdentifierCells.checkLeadingZeros(destination.routingNumber());
         }
+        String split = readsSplit ? row.getCell(splitColumn) : "";
         String key = !derivesKeys
                 ? IdentifierCells.parseIdentifier(KEY_COLUMN, row.getCell(KEY_COLUMN))
-                : PayRunKeys.deriveKey(requireNonNull(options.payRun), accountId, row.getCell(splitColumn));
+                : PayRunKeys.deriveKey(requireNonNull(options.payRun), accountId, split);
         // Line breaks within a cell change with the system that saves the file, and must not make a second run
         // conflict.
         String reference = row.getCell("reference").replace("\r\n", "\n").replace('\r', '\n');
@@ -135,21 +133,10 @@ final class RowParser {
                 destination,
                 Strings.emptyToNull(reference),
                 null,
-                Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))));
-        return new ParsedRow(
-                new PayrollRow(
-                        row.number(),
-                        request,
-                        findCreationRefusal(row, validateRequest(request)),
-                        hashIgnoredCells(row)),
-                amount.evidence());
-    }
-
-    private ImmutableLongArray hashIgnoredCells(CsvInput.Row row) {
-        return derivesKeys
-                ? ImmutableLongArray.copyOf(
-                        ignoredColumns.stream().map(row::getCell).mapToLong(PayrollRow::hashCell))
-                : ImmutableLongArray.of();
+                Strings.emptyToNull(IdentifierCells.parseIdentifier("replaces", row.getCell("replaces"))),
+                null,
+                Strings.emptyToNull(split));
+        return new ParsedRow(request, findCreationRefusal(row, validateRequest(request)), amount.evidence());
     }
 
     static Currency parseCurrency(String cell) throws InvalidRowException {
@@ -181,6 +168,7 @@ final class RowParser {
         try {
             dev.payoutdb.core.proto.PayoutRequest built = message.build();
             PayoutValidator.validate(built);
+            PayoutValidator.validateSplit(Strings.nullToEmpty(request.split()));
             return built;
         } catch (InvalidPayoutException error) {
             throw new InvalidRowException(describeError(error));

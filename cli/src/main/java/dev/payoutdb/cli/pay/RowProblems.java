@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RowProblems {
     private static final int MAX_KEPT_COUNT = 20;
 
-    /** {@code result} is {@code invalid}, a result of {@link RowResults}, or the state of a payout. */
+    /** {@code result} is {@code invalid}, the kind of a finding, a result of {@link RowResults}, or the state of a payout. */
     record RowProblem(long row, String idempotencyKey, String result, String cause) {}
 
     static final SpillFile.Codec<RowProblem> CODEC = new SpillFile.Codec<>() {
@@ -61,6 +61,15 @@ final class RowProblems {
                     problem.result(),
                     CsvCells.quoteText(problem.cause())));
         }
+    }
+
+    /** Counts problems that were not read, because nothing would show them. */
+    synchronized void addUnlisted(long unlistedCount) {
+        count += unlistedCount;
+    }
+
+    boolean hasReport() {
+        return report != null;
     }
 
     synchronized long getCount() {

@@ -83,13 +83,12 @@ final class RowResults implements Closeable {
             Payout payout = result.getOrThrow();
             rowResult = payout.replayed() ? RowResult.REPLAYED : RowResult.NEW;
             Remark remark = findRemark(payout);
-            if (payout.replayed() && payRun != null && AddedKeys.isOutsideRun(payout, payRun)) {
-                // The manifest accepts every key that has a payout, in whichever run.
+            if (payout.replayed() && payRun != null && isOutsideRun(payout, payRun)) {
                 problems.add(new RowProblems.RowProblem(
                         row.rowNumber(),
                         payout.idempotencyKey(),
                         payout.state().toString(),
-                        AddedKeys.describeOutsideRun(payout)));
+                        describeOutsideRun(payout)));
             } else if (remark == Remark.REPLACED) {
                 replacedRows.add(new ReplacedRow(row.rowNumber(), requireNonNull(payout.replacedBy())));
             } else if (remark != null) {
@@ -156,12 +155,13 @@ final class RowResults implements Closeable {
     }
 
     private static @Nullable Remark findRemark(Payout payout) {
-        return switch (payout.state()) {
-            case DECLINED, CANCELLED ->
-                payout.replacedBy() != null ? Remark.REPLACED : payout.owed() ? Remark.UNPAID : Remark.WITHDRAWN;
-            case UNCERTAIN -> Remark.UNCERTAIN;
+        return switch (payout.wageStatus()) {
+            case PAID, PAID_EARLIER -> null;
             case PENDING -> payout.gap() == null ? null : Remark.RECOVERED;
-            case PAID -> null;
+            case REPLACED -> Remark.REPLACED;
+            case FAILED, DISPUTED -> Remark.UNPAID;
+            case CANCELLED, CANCELLED_DISPUTED, WRITTEN_OFF -> Remark.WITHDRAWN;
+            case UNCERTAIN, UNKNOWN -> Remark.UNCERTAIN;
         };
     }
 
@@ -175,10 +175,17 @@ final class RowResults implements Closeable {
         return error.isTransient() || isAuthorizationError(error) ? RowResult.UNSENT : RowResult.REJECTED;
     }
 
-    /** Returns whether {@code error} makes its row conflicting or rejected. */
-    static boolean isRefusal(Problem error) {
-        RowResult result = classifyError(error);
-        return result == RowResult.CONFLICTING || result == RowResult.REJECTED;
+    /**
+     * Returns whether {@code payout} is not in {@code payRun}, and a replay does not add it. A replay adds only a payout without a run
+     * that was rebuilt after a loss, or is from release 0.3.0. Those have no {@code submittedBy}.
+     */
+    private static boolean isOutsideRun(Payout payout, String payRun) {
+        return payout.payRunId() == null ? payout.submittedBy() != null : !payRun.equals(payout.payRunId());
+    }
+
+    private static String describeOutsideRun(Payout payout) {
+        return "its key belongs to %s, so this run can neither pay nor cancel it. If a cancellation has stopped that wage, give the row a new key. Otherwise remove the row, also from any corrected file."
+                .formatted(payout.payRunId() == null ? "a payout in no pay run" : "the pay run " + payout.payRunId());
     }
 
     static boolean isAuthorizationError(Problem error) {

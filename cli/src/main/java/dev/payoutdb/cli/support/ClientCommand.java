@@ -106,6 +106,14 @@ public abstract class ClientCommand implements Callable<Integer> {
                         : isLongRunning() ? 120 : SHORT_RETRY_TIMEOUT_SECONDS);
     }
 
+    /** Returns whether an option or an environment variable names a cluster. */
+    protected final boolean hasConnection() {
+        return directory != null
+                || !urls.isEmpty()
+                || System.getenv("PAYOUTDB_DIR") != null
+                || System.getenv("PAYOUTDB_URL") != null;
+    }
+
     /** Returns the local cluster's file, or null if the command uses URLs. */
     protected final @Nullable LocalClusterAccess readClusterFile() throws IOException {
         checkUsage(directory == null || urls.isEmpty(), "--dir and --url exclude each other");

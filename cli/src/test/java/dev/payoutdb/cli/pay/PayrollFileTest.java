@@ -95,11 +95,12 @@ class PayrollFileTest {
                 "\uFEFFJanuary payroll;;;;;\r\n\r\nHolder Name;AMOUNT;Currency;accountId;Routing-Number;account_number\r\n;;;;;\r\n\"Zoë; B\";1.234,50;usd; w:1 ;'011000015;\"=\"\"000123\"\"\"\r\n");
         PayrollOptions options = new PayrollOptions();
         options.payRun = "jan";
-        try (Payroll payroll = new Payroll();
+        try (Payroll payroll = new Payroll(options);
                 Progress progress = new Terminal(new CommandLine(new PayCommand())).startProgress("Validating", 0)) {
-            payroll.readFile(path, options, new RowProblems(null), progress);
+            payroll.readFile(path, new RowProblems(null), progress);
             assertThat(payroll.readRows(10))
                     .containsExactly(new PayrollRow(
+                            0,
                             5,
                             new PayoutRequest(
                                     "jan:w%3A1",

@@ -16,7 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class PayManifestProbeTest {
+class PayFirstReadWaitTest {
     @Test
     void waitsForTheFirstReadAfterAnotherTransientError(@TempDir Path directory) throws IOException {
         Path path = Files.writeString(directory.resolve("payroll.csv"), """
@@ -54,7 +54,7 @@ class PayManifestProbeTest {
                     "--token-file=" + Files.writeString(directory.resolve("token"), "secret"));
 
             assertThat(run.errorOutput()).contains("Waiting. " + Blockers.describeBlocker(Blocker.FIRST_READ_PENDING));
-            assertThat(requestPaths.subList(0, 3)).allMatch(requestPath -> requestPath.startsWith("/v1/pay-runs/"));
+            assertThat(requestPaths.subList(0, 3)).allMatch(requestPath -> requestPath.startsWith("/v1/pay-files"));
         } finally {
             router.stop(0);
         }

@@ -1,0 +1,56 @@
+# A file reader that proceeds only on what it understands
+
+This supersedes the word lists of [unsafe-instructions.md](unsafe-instructions.md).
+
+## The problem
+
+`pay` ignored an unknown column unless 311 lines of patterns, in 17 languages, recognized a hold, a debit or a future date in it. Each round of testing by models found more words:
+`Pay method=Check` was transferred, and so was a row with a Finnish payment block. The amount's header had the same design, with tables of units that must be refused, and `Net (quetzales)` was paid in dollars.
+A file that was cut inside its last name was paid, and its run was `fully_paid`.
+
+A list of dangers is incomplete by construction, and each omission is a wrong payment. A list of what is safe is incomplete too, but each omission costs one option.
+
+## Columns
+
+A column must be mapped, ignored by name, checked by `--require-value`, empty, or one of ten descriptive headers. The refusal prints the options, quoted for a shell.
+
+| Option | Why not |
+|---|---|
+| More words | See above. |
+| Refuse every unknown column, with no exceptions | `Department` and a spreadsheet's empty columns are in most files. Users who must ignore ten columns stop reading the list. |
+| Only `--ignore-column` | Users would ignore `Status`, and lose the check that the old patterns made. |
+| Let `--require-value` skip the other rows | A typing error would silently leave everybody unpaid, and the control total would mean something else. |
+| Keep the check of execution dates | It needed a list of headers and a date parser that guessed. `--require-value 'Pay date=2027-01-15'` is exact. |
+
+What this gives up: an `Approved` column that is empty in every row used to stop the file, and now counts as empty. `Notes` is not descriptive, because that is where people write "left in May".
+
+## The amount's header
+
+Every word and symbol must be a word for a wage, or name the row's currency by the JDK's locale data. `--ignore-amount-word` dismisses one word.
+
+| Option | Why not |
+|---|---|
+| Treat only text in brackets as a unit | `Net quetzales` and `Betrag in Rappen` pass. |
+| One flag that trusts the header | With `Palkka EUR`, it would also waive the check of each row's currency. And `--column` matches headers without their symbols, so a later `Palkka (¢)` would pass. |
+
+The class went from 181 lines to about 85. It loads the locales only for a word that is neither a code nor a common symbol.
+
+## The last row
+
+A missing final line break is evidence of a cut, and the old rule used it only for some columns. Such a row now needs a control total, which proves that no row follows, and a last cell that is certainly whole.
+A name or a reference never is, because no total covers it. A cut between two rows leaves no evidence, so that is a stated limit, which `require_control_total` removes.
+Requiring a total by default was rejected: a user without an independent figure would compute it from the cut file.
+
+## Bank numbers
+
+The old rules knew IBANs and US routing numbers of 8 or 9 digits. A routing number of 7 digits, a British account of 7, or a BIC in the account's field went to the bank.
+Now an IBAN, a BIC or a US routing number selects the scheme, and otherwise the currency does. The check digits come from Commons Validator. An error says "swapped" if the exchanged fields are valid.
+
+The first idea was to let the currency alone decide. That refuses euros to a US account, which exist, and a US routing number identifies itself well enough: a random 9-digit number has a
+valid prefix and check digit about 4% of the time. Currencies without a table still accept any national format, because a wrong table would refuse real wages, with no option to override it.
+The rules apply only to new payouts, so a stored one can always be replayed.
+
+## Variants of the example file
+
+69 generated variants of `examples/payroll.csv` had other separators, encodings, titles, empty rows and damaged cells. None was misread. Three ordinary forms are refused with their cause,
+all by design: a last `reference` without a line break, a further column with values, and amounts in scientific notation.
