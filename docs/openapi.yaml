@@ -60,6 +60,7 @@ paths:
         - $ref: '#/components/parameters/PayRunFilter'
         - $ref: '#/components/parameters/OwedFilter'
         - $ref: '#/components/parameters/ConflictFilter'
+        - {name: rejected, in: query, description: Only pending payouts with a `rejection`., schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/ShardFilter'
         - name: after_position
           in: query
@@ -1668,6 +1669,16 @@ components:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         submitted_by: {type: string, description: The name of the credential that first submitted it.}
         decline_code: {type: string, description: The bank's code for a decline.}
+        rejection:
+          type: object
+          description: Present if the bank has rejected a request with this payout, and has no receipt for it. A pending payout is sent again.
+          required: [error, count, alone, first_rejected_at]
+          properties:
+            error: {type: string, description: The bank's last reply.}
+            count: {type: integer, description: The rejected requests that had this payout.}
+            alone: {type: boolean, description: Whether the last one had no other payout.}
+            first_rejected_at: {type: string, format: date-time}
+            next_attempt_at: {type: string, format: date-time, description: Until then the payout can be cancelled. Absent while the last rejection is being verified.}
         return:
           description: Present if the bank paid it and the money came back. The state is then `declined`.
           type: object

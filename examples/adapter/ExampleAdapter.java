@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,7 +34,6 @@ public final class ExampleAdapter implements BankProvider {
     private static final int TIMEOUT_MS = 120_000;
     private static final int MAX_LOOKUP_PAGES = 1_000;
     private static final int MAX_REPLY_BYTES = 12 << 20;
-    private static final long PROBE_INTERVAL_MS = 5_000;
 
     static {
         // HttpURLConnection would reuse a connection that the bank closes without saying so, and lose a submission in it.
@@ -43,8 +43,11 @@ public final class ExampleAdapter implements BankProvider {
     private final BankProviderConfig config;
     private final EventLoop loop;
 
-    /** Whether the latest request was answered. While it is false, the gateway takes no payouts. */
-    private volatile boolean reachable;
+    /** The account that the reply of the current call has named. Each call has its own thread. */
+    private final ThreadLocal<String> replyAccountId = new ThreadLocal<>();
+
+    /** That of the reply whose callback is running. Only the loop uses it. */
+    private Optional<String> deliveredAccountId = Optional.empty();
 
     /** What the latest reply stated, or -1. */
     private volatile long receiptLagBoundMs = -1;
@@ -57,23 +60,13 @@ public final class ExampleAdapter implements BankProvider {
 
         @Override
         public BankProvider createProvider(BankProviderConfig config, EventLoop loop) {
-            ExampleAdapter adapter = new ExampleAdapter(config, loop);
-            loop.execute(adapter::probeWhileUnreachable);
-            return adapter;
+            return new ExampleAdapter(config, loop);
         }
     }
 
     private ExampleAdapter(BankProviderConfig config, EventLoop loop) {
         this.config = config;
         this.loop = loop;
-    }
-
-    private void probeWhileUnreachable() {
-        if (reachable) {
-            loop.schedule(PROBE_INTERVAL_MS, this::probeWhileUnreachable);
-        } else {
-            lookUpReceipts(List.of("probe"), _ -> loop.schedule(PROBE_INTERVAL_MS, this::probeWhileUnreachable));
-        }
     }
 
     @Override
@@ -88,8 +81,14 @@ public final class ExampleAdapter implements BankProvider {
     }
 
     @Override
+    public Optional<String> findBankAccountId() {
+        return deliveredAccountId;
+    }
+
+    /** Each call opens its own connection, and the gateway itself probes the bank. */
+    @Override
     public boolean isReady() {
-        return reachable;
+        return true;
     }
 
     @Override
@@ -132,7 +131,11 @@ public final class ExampleAdapter implements BankProvider {
     private <R> void runOffLoop(Supplier<R> call, Consumer<R> onResult) {
         Thread.startVirtualThread(() -> {
             R result = call.get();
-            loop.execute(() -> onResult.accept(result));
+            Optional<String> accountId = Optional.ofNullable(replyAccountId.get());
+            loop.execute(() -> {
+                deliveredAccountId = accountId;
+                onResult.accept(result);
+            });
         });
     }
 
@@ -148,14 +151,12 @@ public final class ExampleAdapter implements BankProvider {
             mayBeWritten = true;
             int status = sendRequest(connection, json);
             if (status == 401 || config.notProcessedStatuses().contains(status)) {
-                reachable = status != 401;
                 return new SubmitResult.Rejected("HTTP status " + status, List.of(400, 403, 422, 451).contains(status));
             }
             return status == 429
                     ? new SubmitResult.Throttled(readRetryAfterMs(connection))
                     : BankProvider.createAnswer(readReply(connection, "receipts").receipts());
         } catch (IOException e) {
-            reachable = false;
             return mayBeWritten ? new SubmitResult.Unknown(e.toString()) : new SubmitResult.NotWritten(e.toString());
         }
     }
@@ -173,7 +174,6 @@ public final class ExampleAdapter implements BankProvider {
             }
             return readReply(connection, listField);
         } catch (IOException e) {
-            reachable = false;
             return new ReadResult.Failed(e.toString());
         }
     }
@@ -220,8 +220,8 @@ public final class ExampleAdapter implements BankProvider {
             if (!(read instanceof ReadResult.Page page) || connection.getResponseCode() != 200) {
                 throw new IOException("The reply with HTTP status " + connection.getResponseCode() + " is no page");
             }
+            replyAccountId.set(connection.getHeaderField("Bank-Account-Id"));
             receiptLagBoundMs = connection.getHeaderFieldLong("Max-Receipt-Lag-Ms", -1);
-            reachable = true;
             return page;
         }
     }

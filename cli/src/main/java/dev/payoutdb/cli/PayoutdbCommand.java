@@ -30,6 +30,7 @@ import dev.payoutdb.cli.operator.PlacementCommand;
 import dev.payoutdb.cli.operator.PromotionCommand;
 import dev.payoutdb.cli.operator.ReceiptsCommand;
 import dev.payoutdb.cli.operator.ReissueCommand;
+import dev.payoutdb.cli.operator.RejectedCommand;
 import dev.payoutdb.cli.operator.SiteCommand;
 import dev.payoutdb.cli.operator.StatusCommand;
 import dev.payoutdb.cli.operator.UncertainCommand;
@@ -80,6 +81,7 @@ public final class PayoutdbCommand implements StartTimeSource {
             StatusCommand.class,
             LedgerCommand.class,
             UncertainCommand.class,
+            RejectedCommand.class,
             ConflictCommand.class,
             ExportCommand.class,
             PayoutCommand.class,

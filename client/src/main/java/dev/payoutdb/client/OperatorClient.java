@@ -100,6 +100,11 @@ public final class OperatorClient {
         return createListing("/v1/payouts?conflict=true", null, Payout.class);
     }
 
+    /** Lists the pending payouts of the requests that the bank has rejected, each with its {@link Payout#rejection}. */
+    public Listing<Payout> listRejectedPayouts() {
+        return createListing("/v1/payouts?rejected=true", null, Payout.class);
+    }
+
     public Export exportConflicts() {
         return createExport("/v1/payout-export?conflict=true", null, null);
     }

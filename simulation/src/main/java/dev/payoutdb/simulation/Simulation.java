@@ -15,6 +15,7 @@ import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SimulatedBank;
+import dev.payoutdb.simulation.faults.BankIncidents;
 import dev.payoutdb.simulation.faults.DifferingFiles;
 import dev.payoutdb.simulation.faults.RandomFaults;
 import dev.payoutdb.simulation.faults.WitnessContents;
@@ -65,6 +66,10 @@ public final class Simulation {
     /** What a run adds to the random faults. The seed's last decimal digit selects it. */
     public enum Mode {
         STANDARD,
+        /** At the end, an operator pays by other means during an outage of the bank. */
+        BANK_OUTAGE,
+        /** At the end, the bank's URL leads to its sandbox for a while. */
+        SANDBOX,
         /** The provider's contract bounds a request's lifetime, so no payout may stay uncertain. */
         PROVIDER_BOUND,
         /** At the end, one site is destroyed permanently under load. */
@@ -80,6 +85,7 @@ public final class Simulation {
 
         public static Mode forSeed(long seed) {
             return switch (Math.floorMod(seed, 10)) {
+                case 4 -> Math.floorMod(seed, 20) < 10 ? BANK_OUTAGE : SANDBOX;
                 case 5 -> UNDETECTED_ROLLBACK;
                 case 6 -> Math.floorMod(seed, 20) < 10 ? RESTORE : UNDECLARED_RESTORE;
                 case 7 -> PROVIDER_BOUND;
@@ -159,6 +165,8 @@ public final class Simulation {
         runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS, MAX_FAULT_PHASE_MS));
         switch (mode) {
             case STANDARD, PROVIDER_BOUND -> {}
+            case BANK_OUTAGE -> prepareBankIncidents().payManuallyDuringOutage();
+            case SANDBOX -> prepareBankIncidents().routeToSandbox();
             case SITE_LOSS -> destroySite();
             case FORCED_FAILOVER -> forceFailover();
             case RESTORE -> restoreBackups();
@@ -215,6 +223,11 @@ public final class Simulation {
                                 || cluster.getMachine(packet.destination()).getSite() == Site.WEST));
         cluster.runFor(random.drawLogUniform(50, 3_000));
         return stall;
+    }
+
+    private BankIncidents prepareBankIncidents() {
+        regainRedundancy();
+        return new BankIncidents(cluster, operator, workload);
     }
 
     private void regainRedundancy() {

@@ -97,6 +97,13 @@ public final class PayoutCommand extends OperatorCommand {
             notes.add("returned with code " + requireNonNullElse(bankReturn.code(), "unknown"));
         }
         Optional.ofNullable(payout.declineCode()).ifPresent(code -> notes.add("declined with code " + code));
+        Optional.ofNullable(payout.rejection())
+                .ifPresent(rejection -> notes.add("rejected %s (count=%d, next_attempt_at=%s): %s"
+                        .formatted(
+                                rejection.alone() ? "alone" : "with other payouts",
+                                rejection.count(),
+                                requireNonNullElse(rejection.nextAttemptAt(), "none"),
+                                rejection.error())));
         Stream.ofNullable(payout.conflictingReceipts())
                 .flatMap(List::stream)
                 .forEach(receipt -> notes.add("contradicted by receipt %s (%s)"

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param cancellationGroup null unless the state is cancelled, or the payout is from the listing of a cancelled pay run
  * @param allowedActions as of this read, because they can change without a new version
  * @param reissueRefusal why a payout that may be replaced may not be reissued
+ * @param rejection set if the bank has rejected a request with this payout, and has no receipt for it
  */
 public record Payout(
         String idempotencyKey,
@@ -56,7 +57,8 @@ public record Payout(
         @Nullable CancellationGroup cancellationGroup,
         WageStatus wageStatus,
         List<PayoutAction> allowedActions,
-        @Nullable String reissueRefusal) {
+        @Nullable String reissueRefusal,
+        @Nullable Rejection rejection) {
     public Payout {
         allowedActions = allowedActions == null ? List.of() : List.copyOf(allowedActions);
     }
@@ -72,6 +74,20 @@ public record Payout(
             boolean reversed,
             @Nullable Long amountMinor,
             @Nullable String currency) {}
+
+    /**
+     * The bank's rejections of requests with this payout.
+     *
+     * @param error the bank's last reply
+     * @param alone whether the last request had no other payout
+     * @param nextAttemptAt null while the last rejection is being verified, and once the payout is no longer pending
+     */
+    public record Rejection(
+            String error,
+            int count,
+            boolean alone,
+            Instant firstRejectedAt,
+            @Nullable Instant nextAttemptAt) {}
 
     /** The original commit. */
     public record Commit(int shard, long epoch, long position) {}

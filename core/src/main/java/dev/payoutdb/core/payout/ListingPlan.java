@@ -35,7 +35,7 @@ public record ListingPlan(List<Index> indexes) {
         if (filter.getConflict()) {
             return new ListingPlan(List.of(Index.CONFLICTS));
         }
-        Index stateIndex = selectIndex(filter.getState());
+        Index stateIndex = filter.getRejected() ? Index.PENDING : selectIndex(filter.getState());
         if (!filter.getOwed() || !stateIndex.hasSettledPayouts()) {
             return new ListingPlan(List.of(stateIndex));
         }
@@ -80,6 +80,7 @@ public record ListingPlan(List<Index> indexes) {
                 && payout.getCreatedAtMs() >= filter.getCreatedSinceMs()
                 && payout.getCreatedAtMs() < getCreatedBeforeMs(filter)
                 && (!filter.getOwed() || PayoutOutcomes.isOwed(payout))
+                && (!filter.getRejected() || Rejections.isRejected(payout))
                 && (!filter.getConflict() || payout.getConflictOpen());
     }
 

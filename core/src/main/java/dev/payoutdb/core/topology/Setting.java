@@ -105,6 +105,8 @@ public enum Setting {
      * trials, and is off because it can repeat a hidden payment. See journal/bugs/first-read-misses-earlier-system.md.
      */
     ASSUME_UNUSED_BANK(0, 0, 1),
+    /** After an outage of the bank that lasts this long, sending waits for the whole lag bound. See journal/bank-outages.md. */
+    MIN_BANK_OUTAGE_MS(5_000, 1_000, 3_600_000),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
     /** How long each receipt is looked up again, to find one that the provider has changed or deleted. 0 turns that off. */

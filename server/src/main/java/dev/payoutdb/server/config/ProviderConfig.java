@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientCertificateFile like the other files, a name in each gateway's secrets directory
  * @param caFile the certificates to trust instead of the JDK's
  * @param proxyUrl an HTTP proxy that permits {@code CONNECT} to the bank
+ * @param bankAccountId the account that each of the bank's replies must name
  */
 public record ProviderConfig(
         String url,
@@ -38,7 +39,8 @@ public record ProviderConfig(
         @Nullable String clientKeyFile,
         @Nullable String caFile,
         @Nullable String proxyUrl,
-        @Nullable String proxyCredentialFile) {
+        @Nullable String proxyCredentialFile,
+        @Nullable String bankAccountId) {
     public static final String DEFAULT_TOKEN_FILE = "bank-token";
 
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
@@ -55,6 +57,7 @@ public record ProviderConfig(
                 null,
                 null,
                 sameBankUrls,
+                null,
                 null,
                 null,
                 null,

@@ -11,6 +11,7 @@ import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -33,6 +34,14 @@ public interface BankProvider extends AutoCloseable {
      */
     default OptionalLong findReceiptLagBoundMs() {
         return OptionalLong.empty();
+    }
+
+    /**
+     * Returns the account that the bank named in the reply whose callback is running, or ran last. It is empty for a bank that names
+     * none. It must tell production from a sandbox, so take it from the reply, and never from the adapter's configuration.
+     */
+    default Optional<String> findBankAccountId() {
+        return Optional.empty();
     }
 
     /** Returns whether the bank is reachable and a submission could be written now, without a handshake. */
@@ -78,6 +87,18 @@ public interface BankProvider extends AutoCloseable {
      * @param cursor empty for the first page, and then the previous page's {@code nextCursor}
      */
     void readReceiptLog(String cursor, Consumer<ReadResult> onResult);
+
+    /**
+     * Makes the read with which the gateway checks the bank: a lookup of {@code idempotencyKeys}, or if there are none, a read of any
+     * number of the log's first receipts. An adapter may override it to use a shorter timeout, or to refresh the bank's limits.
+     */
+    default void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        if (idempotencyKeys.isEmpty()) {
+            readReceiptLog("", onResult);
+        } else {
+            lookUpReceipts(idempotencyKeys, onResult);
+        }
+    }
 
     /** Releases connections and threads. It may block, and is not called on the loop. */
     @Override

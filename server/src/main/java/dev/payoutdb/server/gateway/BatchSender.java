@@ -1,6 +1,5 @@
 package dev.payoutdb.server.gateway;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
@@ -14,12 +13,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +31,6 @@ final class BatchSender {
     private static final long MAX_REQUEST_BYTES = 2 << 20;
     private static final long MAX_QUEUED_BYTES = 16 << 20;
     private static final long MAX_UNSETTLED_BYTES = 32 << 20;
-    /** This many different rejected requests without an answer between them are reported as a failure of the provider. */
-    private static final int MIN_REPORTED_REJECTIONS = 3;
-
-    private static final int MAX_COUNTED_REJECTIONS = 1_000;
-
-    /** Beyond the lag bound, the time within which a rejected payout is sent again. */
-    private static final long REJECTION_REPORT_MS = 40_000;
 
     private static final long MAX_PREFETCH_WAIT_MS = 250;
     private static final long RATE_WINDOW_MS = 250;
@@ -71,6 +61,7 @@ final class BatchSender {
 
     private final Environment environment;
     private final BankProvider provider;
+    private final BankProof proof;
     private final RequestLimiter limiter;
     private final ReceiptStore store;
     private final List<ShardPuller> pullers;
@@ -80,12 +71,9 @@ final class BatchSender {
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
     private final GatewayHealth health;
-    /** The hashes of the requests whose content the provider has rejected since its last answer. */
-    private final Set<Integer> rejectedRequestHashes = new HashSet<>();
+
     /** The send times of the unanswered requests, oldest first. */
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
-
-    private final FundsShortageDetector fundsShortage = new FundsShortageDetector();
 
     private CircuitBreaker breaker;
     private int queuedPayoutCount;
@@ -98,12 +86,11 @@ final class BatchSender {
     private long lastAnsweredSentAtMs;
     private long answerCount;
     private long lastAnswerAtMs;
-    private long lastRejectionAtMs;
-    private String lastRejectionReason = "";
 
     BatchSender(
             Environment environment,
             BankProvider provider,
+            BankProof proof,
             RequestLimiter limiter,
             ReceiptStore store,
             List<ShardPuller> pullers,
@@ -111,6 +98,7 @@ final class BatchSender {
             GatewayHealth health) {
         this.environment = environment;
         this.provider = provider;
+        this.proof = proof;
         this.limiter = limiter;
         this.store = store;
         this.pullers = pullers;
@@ -153,32 +141,6 @@ final class BatchSender {
     Optional<Receipt> findReceiptSentAfter(long timeMs) {
         return Optional.of(lastAnsweredReceipt)
                 .filter(receipt -> !receipt.getReceiptId().isEmpty() && lastAnsweredSentAtMs > timeMs);
-    }
-
-    /** Returns the provider's last error while it rejects the content of every request. */
-    Optional<String> findPersistentRejection(long nowMs) {
-        return rejectedRequestHashes.size() >= MIN_REPORTED_REJECTIONS
-                        && nowMs - lastRejectionAtMs < getMaxResendDelayMs()
-                ? Optional.of(lastRejectionReason)
-                : Optional.empty();
-    }
-
-    List<String> listUnfundedKeys(long nowMs) {
-        return fundsShortage.listUnfundedKeys(nowMs);
-    }
-
-    String getLastRejectionReason() {
-        return lastRejectionReason;
-    }
-
-    /** Returns how long a rejected payout is remembered. A failover doubles the wait for a resend. */
-    long getRejectionRetentionMs() {
-        return 2 * getMaxResendDelayMs();
-    }
-
-    long getMaxResendDelayMs() {
-        long lagBoundMs = provider.findReceiptLagBoundMs().orElse(environment.getSetting(Setting.RECEIPT_LAG_BOUND_MS));
-        return Math.max(lagBoundMs, getLookupDelayMs()) + REJECTION_REPORT_MS;
     }
 
     /** Returns whether a request is overdue, and none has been answered since it was sent. */
@@ -235,7 +197,12 @@ final class BatchSender {
 
     /** Returns whether there are batches that a request could take now. */
     boolean hasBatches() {
-        return !queue.isEmpty() && grants.hasCapacity() && hasCapacity();
+        return !queue.isEmpty() && grants.hasCapacity() && hasCapacity() && proof.permitsSubmission();
+    }
+
+    /** Returns the keys of the oldest queued batch, if there is one. */
+    List<String> listNextKeys() {
+        return queue.isEmpty() ? List.of() : queue.getFirst().readKeys();
     }
 
     /** Returns whether a request is full, or its oldest batch has waited long enough. */
@@ -329,18 +296,14 @@ final class BatchSender {
                     breaker.recordAnswer(request.admission());
                     lastAnsweredReceipt = receipts.getLast();
                     lastAnsweredSentAtMs = request.sentAtMs();
-                    rejectedRequestHashes.clear();
-                    fundsShortage.recordAnswer(
-                            Iterables.concat(Iterables.transform(request.members(), Batch::bodies)),
-                            receipts,
-                            request.sentAtMs());
+
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");
                 }
             }
             case SubmitResult.Throttled(long retryAfterMs) -> {
                 limiter.recordThrottledSubmission(retryAfterMs);
-                refuseBatches(request, mayBeWritten, false, "throttled");
+                refuseBatches(request, mayBeWritten, "", "throttled");
             }
             case SubmitResult.Rejected rejected -> {
                 LOG.warn(
@@ -381,8 +344,11 @@ final class BatchSender {
         }
     }
 
-    /** Reports a refusal to the primaries, which verify it. The refusal of an unwritten request needs no verification. */
-    private void refuseBatches(Request request, boolean mayBeWritten, boolean concernsContent, String reason) {
+    /** Reports a refusal to the primaries, which verify it. The refusal of an unwritten request needs no verification.
+     *
+     * @param contentError the reply if it may concern one payout, and otherwise empty
+     */
+    private void refuseBatches(Request request, boolean mayBeWritten, String contentError, String reason) {
         if (!mayBeWritten) {
             revokeBatches(request, reason);
             return;
@@ -390,17 +356,12 @@ final class BatchSender {
         settleRequest(request);
         Refusal.Builder refusal = Refusal.newBuilder()
                 .setLookupDelayMs(getLookupDelayMs())
-                .setConcernsContent(concernsContent)
+                .setConcernsContent(!contentError.isEmpty())
+                .setError(contentError)
                 .setControlKey(getLastAnsweredKey())
-                .setRejectedRequestCount(rejectedRequestHashes.size())
                 .setSharesRequest(request.members().size() > 1);
         provider.findReceiptLagBoundMs().ifPresent(refusal::setStatedLagBoundMs);
-        if (concernsContent && request.admission().payoutCount() == 1) {
-            refusal.setMayLackFunds(fundsShortage.recordSoleRejection(
-                    request.members().getFirst().bodies().getFirst(),
-                    environment.loop().monotonicMillis(),
-                    getRejectionRetentionMs()));
-        }
+
         for (Batch batch : request.members()) {
             countPayouts("abandoned_" + reason, batch.getPayoutCount());
             getTable(batch).refuseWrite(batch.pull().getSequence(), refusal.build());
@@ -415,11 +376,7 @@ final class BatchSender {
     /** A rejection of the content leaves nothing uncertain and may not concern other payouts, so it opens no circuit. */
     private void handleRejection(Request request, SubmitResult.Rejected rejected, boolean mayBeWritten) {
         if (rejected.mayConcernOnePayout() && mayBeWritten) {
-            if (rejectedRequestHashes.size() < MAX_COUNTED_REJECTIONS) {
-                rejectedRequestHashes.add(request.members().getFirst().bodies().hashCode());
-            }
-            lastRejectionAtMs = environment.loop().monotonicMillis();
-            lastRejectionReason = rejected.reason();
+
             // Otherwise a rejected pay run would pass a recovering breaker one payout at a time.
             if (breaker.isRecovering() && !request.members().getFirst().isIsolated()) {
                 breaker.recordAnswer(request.admission());
@@ -432,7 +389,7 @@ final class BatchSender {
                 }
             });
         }
-        refuseBatches(request, mayBeWritten, rejected.mayConcernOnePayout(), "rejected");
+        refuseBatches(request, mayBeWritten, rejected.mayConcernOnePayout() ? rejected.reason() : "", "rejected");
     }
 
     private void settleRequest(Request request) {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway;
 import com.google.common.collect.Range;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchReport;
+import dev.payoutdb.core.proto.ConfigurationQuery;
 import dev.payoutdb.core.proto.ConfigurationReport;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.FinalPullList;
@@ -82,6 +83,7 @@ public final class Gateway {
     private long drainStartedAtMs;
     private Cancellable nextTick = () -> {};
     private long nextTickAtMs;
+    private volatile boolean isBankProven;
 
     /** The highest that any shard has sent. Pulls and receipt pages carry it to the others. */
     private long falseRefusalVersion;
@@ -109,7 +111,15 @@ public final class Gateway {
         this.channels = new ProviderChannels(
                 providers,
                 pullers,
-                (id, provider) -> new ProviderChannel(environment, id, provider, store, pullers, grants, health));
+                (id, provider) -> new ProviderChannel(
+                        environment,
+                        id,
+                        provider,
+                        () -> providers.findBankAccountId(id),
+                        store,
+                        pullers,
+                        grants,
+                        health));
     }
 
     private static ProviderSource createFixedSource(String providerId, BankProvider provider) {
@@ -161,6 +171,11 @@ public final class Gateway {
         }
     }
 
+    /** Returns whether the gateway could send to the provider of its topology. Any thread may call it. */
+    public boolean isReady() {
+        return isBankProven;
+    }
+
     private void runTick() {
         long nowMs = environment.loop().monotonicMillis();
         health.recordTick(nowMs, nextTickAtMs);
@@ -171,6 +186,7 @@ public final class Gateway {
             pullers.forEach(puller -> puller.checkTimeouts(nowMs));
             pollers.forEach(poller -> poller.pollIfDue(nowMs));
             channels.reloadProviders();
+            isBankProven = channels.getDefault().getProvider().isReady();
             channels.getOpenChannels().forEach(channel -> channel.pullAndSend(nowMs, falseRefusalVersion));
         } else if (phase == Phase.DRAINING && !isDrained(nowMs - drainStartedAtMs)) {
             pullers.forEach(puller -> puller.probeReportsIfDue(nowMs));
@@ -263,6 +279,14 @@ public final class Gateway {
                 .clearFields()
                 .addAllReadyProviders(phase == Phase.RUNNING ? channels.listReadyProviders() : List.of());
         channels.getOpenChannels().forEach(channel -> report.addOpenProviders(channel.getProviderId()));
+        ConfigurationQuery query = request.getConfigurationQuery();
+        channels.findChannelOf(query.getProvider())
+                .filter(_ -> phase == Phase.RUNNING)
+                .ifPresent(channel -> {
+                    channel.getProof().expectIdentity(request.getShard(), query.getBankIdentity());
+                    channel.getProof().findProposal().ifPresent(report::setProposedIdentity);
+                    report.setBankAvailability(channel.describeAvailability());
+                });
         environment
                 .network()
                 .send(
@@ -286,6 +310,7 @@ public final class Gateway {
         if (handover.getBodiesCount() == 0) {
             pull.ifPresent(_ -> table.abandon(sequence));
         } else if (pull.isPresent() && table.acceptHandover(sequence)) {
+            channel.getProof().expectIdentity(pull.get().shard(), handover.getBankIdentity());
             channel.getSender()
                     .enqueue(new Batch(
                             pull.get(),
@@ -293,6 +318,7 @@ public final class Gateway {
                             handover.getBodiesList(),
                             environment.loop().monotonicMillis(),
                             handover.getIsolated()));
+            channel.sendProbeIfDue();
         } else if (!table.isQueued(sequence) && puller.attest(sequence) == PullStatus.State.ABANDONED) {
             // A late handover. The report frees its payouts without waiting for the primary's query.
             puller.reportUnsentBatch(handover.getPull());
@@ -372,6 +398,9 @@ public final class Gateway {
         ReceiptRead read = request.getReceiptRead();
         long nowMs = environment.loop().monotonicMillis();
         Optional<ProviderChannel> channel = channels.findChannel(read.getProvidersList());
+        if (read.hasBankIdentity()) {
+            channel.ifPresent(bank -> bank.getProof().expectIdentity(request.getShard(), read.getBankIdentity()));
+        }
         Consumer<ReceiptPage> sendPage = page -> {
             ReceiptPage.Builder reply = page.toBuilder()
                     .setFalseRefusalVersion(falseRefusalVersion)

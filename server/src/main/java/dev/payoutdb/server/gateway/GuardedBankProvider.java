@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class GuardedBankProvider implements BankProvider {
     private final BankProvider adapter;
     private final Limits configuredLimits;
     private Limits limits;
+    private Optional<String> deliveredAccountId = Optional.empty();
     private long nextLogAtMs = Long.MIN_VALUE;
 
     GuardedBankProvider(Function<EventLoop, BankProvider> createAdapter, Limits configuredLimits, EventLoop loop) {
@@ -139,6 +141,17 @@ final class GuardedBankProvider implements BankProvider {
     }
 
     @Override
+    public void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        Call<ReadResult> call = new Call<>(onResult, GuardedBankProvider::copyReadResult, ReadResult.Failed::new);
+        call.runStep(() -> adapter.probeBank(List.copyOf(idempotencyKeys), call));
+    }
+
+    @Override
+    public Optional<String> findBankAccountId() {
+        return deliveredAccountId;
+    }
+
+    @Override
     public void close() {
         runGuarded(adapter::close, _ -> {});
     }
@@ -233,14 +246,21 @@ final class GuardedBankProvider implements BankProvider {
 
         @Override
         public void accept(R result) {
-            runStep(() -> deliverResult(copyResult.apply(requireNonNull(result, "The result is null"))));
+            runStep(() -> deliverResult(
+                    copyResult.apply(requireNonNull(result, "The result is null")),
+                    requireNonNull(adapter.findBankAccountId(), "findBankAccountId() returned null")));
         }
 
         private void deliverResult(R result) {
+            deliverResult(result, Optional.empty());
+        }
+
+        private void deliverResult(R result, Optional<String> accountId) {
             loop.execute(() -> {
                 if (!finished) {
                     finished = true;
                     timer.cancel();
+                    deliveredAccountId = accountId;
                     onResult.accept(result);
                 }
             });

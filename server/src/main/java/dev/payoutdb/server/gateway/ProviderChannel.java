@@ -1,10 +1,12 @@
 package dev.payoutdb.server.gateway;
 
+import dev.payoutdb.core.proto.BankAvailability;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Everything that a gateway sends to one provider: it pulls for it, and shares its permits between submissions and reads. */
 final class ProviderChannel {
@@ -14,6 +16,10 @@ final class ProviderChannel {
     private static final int SUBMISSIONS_PER_SCAN_PAGE = 19;
 
     private final String providerId;
+    private final Environment environment;
+    private final BankProvider adapter;
+    private final BankProof proof;
+    private final AvailabilityMeter availability = new AvailabilityMeter();
     private final BankProvider provider;
     private final RequestLimiter limiter;
     private final PullScheduler scheduler;
@@ -23,26 +29,32 @@ final class ProviderChannel {
     private final ProviderConditions conditions;
     private final GatewayHealth health;
     private final SaturationDetector saturation;
+    private long chargedProbeCount;
     private long submissionsSinceLookup;
     private long submissionsSinceScanPage;
 
     ProviderChannel(
             Environment environment,
             String providerId,
-            BankProvider provider,
+            BankProvider adapter,
+            Supplier<Optional<String>> configuredAccountId,
             ReceiptStore store,
             List<ShardPuller> pullers,
             WriteGrants grants,
             GatewayHealth health) {
         this.health = health;
         this.providerId = providerId;
-        this.provider = provider;
+        this.environment = environment;
+        this.adapter = adapter;
         long nowMs = environment.loop().monotonicMillis();
-        this.limiter = new RequestLimiter(provider, nowMs);
+        this.limiter = new RequestLimiter(adapter, nowMs);
+        this.proof = new BankProof(environment, adapter, limiter, configuredAccountId);
+        this.provider = new ProvenBankProvider(adapter, proof);
         this.scheduler = new PullScheduler(pullers, providerId, provider, limiter, nowMs);
-        this.sender = new BatchSender(environment, provider, limiter, store, pullers, grants, health);
+        this.sender = new BatchSender(environment, provider, proof, limiter, store, pullers, grants, health);
         this.saturation = new SaturationDetector(nowMs);
-        this.conditions = new ProviderConditions(environment.processName(), provider, limiter, sender, nowMs);
+        this.conditions =
+                new ProviderConditions(environment.processName(), providerId, provider, proof, limiter, sender, nowMs);
         this.lookups = new ReceiptLookupQueue(provider, limiter);
         this.scanner = new ReceiptLogScanner(environment, provider, limiter, sender);
     }
@@ -51,6 +63,36 @@ final class ProviderChannel {
         return providerId;
     }
 
+    BankProvider getAdapter() {
+        return adapter;
+    }
+
+    BankProof getProof() {
+        return proof;
+    }
+
+    AvailabilityMeter getAvailabilityMeter() {
+        return availability;
+    }
+
+    BankAvailability describeAvailability() {
+        BankAvailability.Builder statement = BankAvailability.newBuilder();
+        availability.findDurationMs(environment.loop().monotonicMillis()).ifPresent(statement::setDurationMs);
+        adapter.findReceiptLagBoundMs().ifPresent(statement::setReceiptLagBoundMs);
+        return statement.build();
+    }
+
+    private void sampleAvailability(long nowMs) {
+        if (proof.hasFailed()) {
+            availability.recordFailure();
+        } else if (limiter.isPaused() || proof.isThrottled()) {
+            availability.recordThrottled(nowMs);
+        } else if (provider.isReady()) {
+            availability.recordReady(nowMs);
+        }
+    }
+
+    /** Returns the adapter behind the check of its bank's identity. */
     BankProvider getProvider() {
         return provider;
     }
@@ -94,16 +136,21 @@ final class ProviderChannel {
 
     void pullAndSend(long nowMs, long falseRefusalVersion) {
         sender.removeUnsendableBatches();
+        sampleAvailability(nowMs);
         // Pulls go first, because the provider may be briefly unready after it has accepted requests.
-        scheduler.sendPulls(
-                nowMs,
-                sender,
-                () -> Pull.newBuilder()
-                        .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
-                        .setSaturated(saturation.isSaturated())
-                        .setControlKey(sender.getLastAnsweredKey())
-                        .setFalseRefusalVersion(falseRefusalVersion)
-                        .build());
+        if (!proof.isThrottled()) {
+            scheduler.sendPulls(
+                    nowMs,
+                    sender,
+                    () -> Pull.newBuilder()
+                            .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
+                            .setSaturated(saturation.isSaturated())
+                            .setControlKey(sender.getLastAnsweredKey())
+                            .setFalseRefusalVersion(falseRefusalVersion)
+                            .setBankAvailability(describeAvailability())
+                            .build());
+        }
+        sendProbeIfDue();
         sendRequests(nowMs);
         if (sender.hasBatches()
                 || lookups.hasDueLookups(nowMs)
@@ -117,9 +164,16 @@ final class ProviderChannel {
                         && sender.isProviderResponsive(nowMs));
     }
 
+    /** Each probe takes the place of a submission, or the pulled batches would queue behind it for as long as the backlog lasts. */
+    void sendProbeIfDue() {
+        proof.sendProbeIfDue(sender::listNextKeys);
+        scheduler.chargeRequests(proof.getAttemptCount() - chargedProbeCount);
+        chargedProbeCount = proof.getAttemptCount();
+    }
+
     /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. */
     private void sendRequests(long nowMs) {
-        while (limiter.hasPermit()) {
+        while (limiter.getWaitMs() == 0 && provider.isReady()) {
             boolean urgent = sender.isUrgent(nowMs);
             Optional<ReceiptLogCursor> scanCursor = scanner.findNextFetch(nowMs);
             boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;

@@ -50,7 +50,7 @@ final class ProviderChannels {
         SequencedMap<String, BankProvider> providers = source.getProviders();
         defaultProviderId = providers.firstEntry().getKey();
         for (ProviderChannel channel : List.copyOf(channels.values())) {
-            if (!channel.getProvider().equals(providers.get(channel.getProviderId()))) {
+            if (!channel.getAdapter().equals(providers.get(channel.getProviderId()))) {
                 pullers.stream()
                         .filter(puller -> puller.getProviderId().equals(channel.getProviderId()))
                         .forEach(ShardPuller::abandonAllUnwritten);
@@ -72,7 +72,7 @@ final class ProviderChannels {
         for (ProviderChannel channel : List.copyOf(drainingChannels)) {
             if (channel.getSender().getInFlightRequestCount() == 0) {
                 drainingChannels.remove(channel);
-                source.releaseProvider(channel.getProvider());
+                source.releaseProvider(channel.getAdapter());
             }
         }
         for (int shard = 0; shard < pullers.size(); shard++) {
@@ -89,6 +89,7 @@ final class ProviderChannels {
             // A new token or URL is the usual remedy for failures, so the next probe need not wait.
             breaker.cancelDelay();
             channel.getSender().setBreaker(breaker);
+            channel.getAvailabilityMeter().copyFrom(predecessor.getAvailabilityMeter());
         });
         return channel;
     }
@@ -150,6 +151,10 @@ final class ProviderChannels {
                         .map(channels::get)
                         .filter(Objects::nonNull)
                         .findFirst();
+    }
+
+    Optional<ProviderChannel> findChannelOf(String providerId) {
+        return Optional.ofNullable(channels.get(providerId));
     }
 
     Collection<ProviderChannel> getOpenChannels() {

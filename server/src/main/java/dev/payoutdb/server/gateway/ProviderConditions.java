@@ -2,9 +2,7 @@ package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import dev.payoutdb.server.protocol.BankIdentities;
 
 /** Tells operators why one gateway sends little or nothing to one provider. */
 final class ProviderConditions {
@@ -12,19 +10,27 @@ final class ProviderConditions {
     /** Shorter interruptions are ordinary, such as a reconnection. */
     private static final long REPORT_DELAY_MS = 5_000;
 
-    private static final int MAX_REPORTED_KEYS = 3;
-
     private final String gatewayName;
+    private final String providerId;
     private final BankProvider provider;
+    private final BankProof proof;
     private final RequestLimiter limiter;
     private final BatchSender sender;
     private long nowMs;
     private long lastReadyAtMs;
 
     ProviderConditions(
-            String gatewayName, BankProvider provider, RequestLimiter limiter, BatchSender sender, long nowMs) {
+            String gatewayName,
+            String providerId,
+            BankProvider provider,
+            BankProof proof,
+            RequestLimiter limiter,
+            BatchSender sender,
+            long nowMs) {
         this.gatewayName = gatewayName;
+        this.providerId = providerId;
         this.provider = provider;
+        this.proof = proof;
         this.limiter = limiter;
         this.sender = sender;
         this.nowMs = nowMs;
@@ -38,9 +44,25 @@ final class ProviderConditions {
 
     /** Adds the conditions. Those that stop payments get {@code stopSeverity}. */
     void reportConditions(Conditions.Sink sink, Severity stopSeverity) {
-        describeFailure()
-                .ifPresent(message -> sink.add("bank_circuit_open", stopSeverity, SUBJECT, message, describeRemedy()));
-        if (limiter.getThrottledDurationMs() >= REPORT_DELAY_MS) {
+        if (sender.getBreaker().isFailing()) {
+            sink.add(
+                    "bank_circuit_open",
+                    stopSeverity,
+                    SUBJECT,
+                    "Submissions of %s fail, so it sends only single payouts as probes. The last error: %s"
+                            .formatted(gatewayName, sender.getBreaker().getLastError()),
+                    "Ask the bank about the error. Sending resumes by itself.");
+        }
+        if (proof.isMismatch()) {
+            sink.add(
+                    "bank_identity_mismatch",
+                    stopSeverity,
+                    SUBJECT,
+                    "The server at %s is not the known bank account, so %s sends it nothing. %s."
+                            .formatted(providerId, gatewayName, proof.getFailure()),
+                    "Correct the route, provider.url or the bank credential: they may lead to a sandbox. Only if the bank confirms that this server is your account, and has dropped its old receipts or renamed the account, run: payoutdb configuration confirm '%s=%s' --all"
+                            .formatted(BankIdentities.CONFIRMATION_FIELD, providerId));
+        } else if (limiter.getThrottledDurationMs() >= REPORT_DELAY_MS) {
             sink.add(
                     "bank_throttling",
                     stopSeverity,
@@ -57,38 +79,6 @@ final class ProviderConditions {
                     "Check the bank, the network path to it, provider.url and the bank credential.");
         }
         reportSlowRequests(sink);
-    }
-
-    private Optional<String> describeFailure() {
-        return sender.getBreaker().isFailing()
-                ? Optional.of("Submissions of %s fail, so it sends only single payouts as probes. The last error: %s"
-                        .formatted(gatewayName, sender.getBreaker().getLastError()))
-                : sender.findPersistentRejection(nowMs)
-                        .map(reason ->
-                                "It rejects every submission of %s, so rejected payouts are sent again slowly. The last error: %s"
-                                        .formatted(gatewayName, reason))
-                        .or(this::describeUnfundedPayouts);
-    }
-
-    /** Their rejections are not counted, so they never raise {@code uncertain_payouts}. */
-    private Optional<String> describeUnfundedPayouts() {
-        List<String> keys = sender.listUnfundedKeys(nowMs);
-        if (keys.isEmpty()) {
-            return Optional.empty();
-        }
-        String reportedKeys = keys.stream().sorted().limit(MAX_REPORTED_KEYS).collect(Collectors.joining(", "));
-        return Optional.of(
-                "It has rejected %d or more payouts of %s, such as %s, and has since paid no amount as large. The last error: %s"
-                        .formatted(keys.size(), gatewayName, reportedKeys, sender.getLastRejectionReason()));
-    }
-
-    private String describeRemedy() {
-        return sender.getBreaker().isFailing()
-                ? "Ask the bank about the error. Sending resumes by itself."
-                : "Ask the bank about the error. Sending resumes by itself once its cause, such as a lack of funds, ends. If the error is in the payouts, they stay pending, and the gateway logs their keys: pause the outbox for %d s, cancel them, and resume. This condition then ends within %d min."
-                        .formatted(
-                                Math.ceilDiv(sender.getMaxResendDelayMs(), 1_000),
-                                Math.ceilDiv(sender.getRejectionRetentionMs(), 60_000));
     }
 
     void reportSlowRequests(Conditions.Sink sink) {

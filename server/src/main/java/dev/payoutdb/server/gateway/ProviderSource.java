@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /** The bank adapters of a gateway, which change with its topology file. All methods are called on the event loop. */
@@ -11,6 +12,11 @@ public interface ProviderSource {
     /** Returns whether two provider IDs are equal, or are declared to be URLs of one bank. */
     default boolean isSameBank(String firstId, String secondId) {
         return firstId.equals(secondId);
+    }
+
+    /** Returns the account that the topology file expects the bank of {@code providerId} to name. */
+    default Optional<String> findBankAccountId(String providerId) {
+        return Optional.empty();
     }
 
     /** Notes that a shard has {@code providerId} in force, or reads its receipts. */

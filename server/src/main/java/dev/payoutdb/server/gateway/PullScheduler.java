@@ -82,4 +82,11 @@ final class PullScheduler {
         credit.refill(nowMs);
         credit.take(payoutCount - pull.prepaidCount());
     }
+
+    /** Reserves the capacity of {@code requestCount} requests without payouts. */
+    void chargeRequests(long requestCount) {
+        if (requestCount > 0 && provider.getLimits().maxRequestsPerSecond() > 0) {
+            credit.take((double) requestCount * provider.getLimits().maxPayoutsPerRequest());
+        }
+    }
 }

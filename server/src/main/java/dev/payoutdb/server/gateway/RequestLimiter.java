@@ -129,8 +129,9 @@ final class RequestLimiter {
         return Math.max(permits.getWaitMs(), pausedUntilMs - nowMs);
     }
 
-    boolean hasPermit() {
-        return getWaitMs() == 0 && provider.isReady();
+    /** Returns whether the provider's throttling, and not only the rate, stops requests. */
+    boolean isPaused() {
+        return nowMs < pausedUntilMs;
     }
 
     void takePermit() {

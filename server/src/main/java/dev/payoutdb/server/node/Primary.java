@@ -36,6 +36,7 @@ import dev.payoutdb.server.node.failover.AutomaticSwitchovers;
 import dev.payoutdb.server.node.failover.Switchover;
 import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.outbox.GatewayFence;
+import dev.payoutdb.server.node.outbox.OutageGuard;
 import dev.payoutdb.server.node.outbox.Outbox;
 import dev.payoutdb.server.node.payfiles.PayFileService;
 import dev.payoutdb.server.node.payfiles.WageServer;
@@ -122,8 +123,11 @@ final class Primary implements NodeRole, WitnessRetention {
         appender = new PayoutAppender(state, commitLog);
         writes = new WriteHandler(context, scope, commitLog, appender);
         writePacer = new WritePacer(context, scope, this::handleWrites);
-        configuration = new ConfigurationUpdater(context, scope, commitLog, leadership.shardRecord());
-        outbox = new Outbox(context, scope, commitLog, configuration::getProviderAtLogEnd);
+        OutageGuard outageGuard = new OutageGuard(
+                context, commitLog, leadership.epochStart().getTimeline().getLastHeartbeatAtMs());
+        configuration = new ConfigurationUpdater(
+                context, scope, commitLog, leadership.shardRecord(), outageGuard::recordAvailability);
+        outbox = new Outbox(context, scope, commitLog, configuration::getProviderAtLogEnd, outageGuard);
         batches = new BatchMonitor(context, scope, commitLog, outbox);
         bodyRecovery = new BodyRecovery(
                 context,
@@ -183,7 +187,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private void becomeActive(Runnable onActive) {
         recovery.transitionTo(Phase.FENCING);
         context.listen(scope, appender);
-        outbox.start();
+        outbox.start(reconciler::requestLogCoverage);
         reconciler.start(
                 Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
                         .toList(),

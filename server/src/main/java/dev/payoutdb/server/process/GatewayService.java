@@ -38,7 +38,7 @@ final class GatewayService implements Service {
 
     @Override
     public boolean isReady() {
-        return providers.getProviders().firstEntry().getValue().isReady();
+        return gateway.isReady();
     }
 
     @Override

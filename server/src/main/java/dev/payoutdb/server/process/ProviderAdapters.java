@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,7 @@ final class ProviderAdapters implements ProviderSource {
     private final EventLoop loop;
 
     private final Map<String, Long> lastUsedAtMs = new ConcurrentHashMap<>();
+    private final Map<String, String> bankAccountIds = new ConcurrentHashMap<>();
     private Map<String, Adapter> adapters = Map.of();
     private volatile SequencedMap<String, BankProvider> providers = new LinkedHashMap<>();
 
@@ -67,6 +69,11 @@ final class ProviderAdapters implements ProviderSource {
         return firstId.equals(secondId)
                 || context.topologySource().getTopology().getProvider().sameBankGroups().stream()
                         .anyMatch(ids -> ids.contains(firstId) && ids.contains(secondId));
+    }
+
+    @Override
+    public Optional<String> findBankAccountId(String providerId) {
+        return Optional.ofNullable(bankAccountIds.get(providerId));
     }
 
     @Override
@@ -115,6 +122,8 @@ final class ProviderAdapters implements ProviderSource {
         clientCertificateExpiry = findClientCertificateExpiry(next.values());
         lastUsedAtMs.values().removeIf(usedAtMs -> loop.monotonicMillis() - usedAtMs > UNUSED_TIMEOUT_MS);
         Maps.filterKeys(adapters, lastUsedAtMs::containsKey).forEach(next::putIfAbsent);
+        current.listWithRetired()
+                .forEach(config -> bankAccountIds.compute(config.formatId(), (_, _) -> config.bankAccountId()));
         adapters = next;
         providers = new LinkedHashMap<>(Maps.transformValues(next, Adapter::provider));
     }

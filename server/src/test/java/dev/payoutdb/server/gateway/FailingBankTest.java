@@ -93,7 +93,7 @@ class FailingBankTest {
     void losesNothingWhileTheBankRejectsEveryRequest() {
         bank.findFailure = _ -> Optional.of(new SubmitResult.Rejected("INSUFFICIENT_FUNDS", true));
         loop.advance(120_000);
-        assertThat(getConditionCodes()).containsExactly("bank_circuit_open");
+        assertThat(bank.receipts).isEmpty();
         repairBankAndAssertArrivals(BACKLOG_COUNT);
     }
 
@@ -110,10 +110,11 @@ class FailingBankTest {
         loop.advance(30_000);
         assertThat(bank.getArrivedKeys()).doesNotHaveDuplicates().hasSize(BACKLOG_COUNT - rejectedKeys.size());
         loop.advance(60_000);
-        assertThat(primaries).allSatisfy(primary -> {
-            assertThat(primary.pendingKeys).isEmpty();
-            assertThat(primary.openBatches).isEmpty();
-        });
+        assertThat(primaries.stream().flatMap(primary -> primary.soleRejections.keySet().stream()))
+                .containsExactlyInAnyOrderElementsOf(rejectedKeys);
+        assertThat(primaries.stream().flatMap(primary -> primary.soleRejections.values().stream()))
+                .allMatch(rejection -> rejection.getError().equals("INVALID_ACCOUNT") && rejection.getCount() >= 5);
+        assertThat(bank.getArrivedKeys()).hasSize(BACKLOG_COUNT - rejectedKeys.size());
     }
 
     private void repairBankAndAssertArrivals(int expectedCount) {

@@ -32,6 +32,10 @@ final class FakeBank implements BankProvider {
     /** Gives the result of a request instead of {@link #nextBehavior}. */
     Function<List<ByteString>, Optional<SubmitResult>> findFailure = _ -> Optional.empty();
 
+    Optional<ReadResult> probeOverride = Optional.empty();
+    Optional<String> accountId = Optional.empty();
+    long probeLatencyMs;
+    int probeCount;
     int lookupCount;
     boolean ready = true;
     boolean failsReads;
@@ -100,6 +104,23 @@ final class FakeBank implements BankProvider {
                         .toList(),
                 "",
                 onResult);
+    }
+
+    /** Probes are not counted as reads, and pass while only those fail. */
+    @Override
+    public void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        probeCount++;
+        ReadResult result = probeOverride.orElseGet(() -> new ReadResult.Page(
+                receipts.stream()
+                        .filter(receipt -> idempotencyKeys.contains(receipt.getIdempotencyKey()))
+                        .toList(),
+                ""));
+        loop.schedule(probeLatencyMs, () -> onResult.accept(result));
+    }
+
+    @Override
+    public Optional<String> findBankAccountId() {
+        return accountId;
     }
 
     @Override

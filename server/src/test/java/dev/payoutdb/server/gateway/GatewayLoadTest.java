@@ -112,6 +112,8 @@ class GatewayLoadTest {
             pulledCounts.add(Math.min(pulledCount.get(), backlogCount));
         }
 
+        // A batch can wait for the permit that one probe has taken.
+        int probePermitMs = 1_000 / requestRate;
         int longestCycleMs = 0;
         int maxUnsentCount = 0;
         for (int crashMs = 0, sentMs = 0; crashMs < arrivalCounts.size(); crashMs++) {
@@ -123,11 +125,11 @@ class GatewayLoadTest {
         }
         assertThat(longestCycleMs)
                 .as("longest time from pull to write")
-                .isLessThanOrEqualTo(roundTripMs + maxPermitWaitMs);
+                .isLessThanOrEqualTo(roundTripMs + maxPermitWaitMs + probePermitMs);
         assertThat(maxUnsentCount)
                 .as("payouts pulled and unsent")
                 .isLessThanOrEqualTo(requestRate * longestCycleMs + 1_000);
-        int expectedDrainMs = backlogCount / Math.min(requestRate, 100);
+        int expectedDrainMs = backlogCount / Math.min(requestRate, 100) + fixture.bank.probeCount * probePermitMs;
         assertThat(arrivalCounts).as("milliseconds to drain").hasSizeLessThan(expectedDrainMs + 4 * roundTripMs + 100);
     }
 

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.BatchQuery;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Handover;
@@ -9,6 +10,7 @@ import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.PullStatus;
+import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.server.node.outbox.RejectionPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ final class ModelPrimary {
 
     final Deque<String> pendingKeys = new ArrayDeque<>();
     final Map<PullId, List<String>> openBatches = new LinkedHashMap<>();
+    final Map<String, Rejection> soleRejections = new HashMap<>();
     int createdCount;
     int abandonedCount;
 
@@ -37,7 +40,7 @@ final class ModelPrimary {
     private final Deque<HeldPull> heldPulls = new ArrayDeque<>();
     private final Map<Long, Long> highestSequences = new HashMap<>();
     private final Map<String, Isolation> isolations = new HashMap<>();
-    private final RejectionPolicy rejections = new RejectionPolicy();
+    private final RejectionPolicy rejections = new RejectionPolicy(1);
     private long epoch = 1;
     private long position;
 
@@ -101,11 +104,22 @@ final class ModelPrimary {
         List<String> keys = status.getState() == PullStatus.State.WRITING ? null : openBatches.remove(status.getPull());
         if (keys != null && status.getReceiptsCount() > 0) {
             rejections.recordAcceptance();
-            rejections.recordAcceptedBatch(position, isolations.containsKey(keys.getFirst()));
+            keys.forEach(soleRejections::remove);
+            if (isolations.containsKey(keys.getFirst())) {
+                rejections.recordAcceptedIsolatedBatch();
+            }
         }
         if (keys != null && status.getState() == PullStatus.State.ABANDONED) {
             abandonedCount += keys.size();
-            pendingKeys.addAll(keys);
+            Rejection rejection = soleRejections.get(keys.getFirst());
+            if (rejection == null) {
+                pendingKeys.addAll(keys);
+            } else {
+                fixture.loop.schedule(
+                        Rejections.markVerified(rejection, fixture.loop.monotonicMillis())
+                                .getBackoffMs(),
+                        () -> pendingKeys.addAll(keys));
+            }
         }
     }
 
@@ -114,14 +128,14 @@ final class ModelPrimary {
         if (keys == null) {
             return;
         }
-        Isolation previous = isolations.getOrDefault(keys.getFirst(), Isolation.getDefaultInstance());
-        Isolation next = rejections
-                .recordRejection(1, keys.size(), status.getRefusal(), previous)
-                .getIsolation();
-        keys.forEach(key ->
-                isolations.put(key, next.toBuilder().setFirstReturnPosition(1).build()));
-        if (next.getSoleRejectionCount() >= RejectionPolicy.MAX_SOLE_REJECTIONS) {
-            openBatches.remove(status.getPull());
+        Isolation next = rejections.recordRejection(keys.size(), status.getRefusal());
+        keys.forEach(key -> isolations.put(key, next));
+        if (keys.size() == 1 && !status.getRefusal().getSharesRequest()) {
+            Rejection previous = soleRejections.getOrDefault(keys.getFirst(), Rejection.getDefaultInstance());
+            soleRejections.put(
+                    keys.getFirst(),
+                    Rejections.addRejection(
+                            previous, status.getRefusal().getError(), true, fixture.loop.monotonicMillis()));
         }
     }
 
@@ -149,7 +163,7 @@ final class ModelPrimary {
             if (!keys.isEmpty()) {
                 openBatches.put(pull.getPull(), keys);
                 if (isolations.containsKey(keys.getFirst())) {
-                    rejections.recordIsolatedBatch(fixture.loop.monotonicMillis(), 1);
+                    rejections.recordIsolatedBatch(fixture.loop.monotonicMillis());
                 }
             }
             long floorSequence = openBatches.keySet().stream()

@@ -181,12 +181,19 @@ final class PayoutAudit {
 
     private void verifyUnsentPayout(StoredPayout payout, PayoutModel logged) {
         switch (payout.getState()) {
-            case PENDING -> verify(payout.getGapStatus() == GapStatus.UNRESOLVED, "payout-not-sent", "%s", payout);
+            case PENDING ->
+                verify(
+                        payout.getGapStatus() == GapStatus.UNRESOLVED
+                                || (payout.getRejection().getAlone()
+                                        && cluster.getBank()
+                                                .isUnacceptable(
+                                                        payout.getEvidence().getIdempotencyKey())),
+                        "payout-not-sent",
+                        "%s",
+                        payout);
             case UNCERTAIN ->
                 verify(
                         isUncertaintyExplained(logged)
-                                || cluster.getBank()
-                                        .isRefusalFinal(logged.getEvidence().getIdempotencyKey())
                                 || cluster.getBank()
                                         .isRefusalUntrusted(
                                                 logged.getEvidence().getIdempotencyKey(), findLastOutcomeNanos(logged))

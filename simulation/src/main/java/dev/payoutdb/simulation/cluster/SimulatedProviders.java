@@ -10,6 +10,7 @@ import dev.payoutdb.server.gateway.ProviderSource;
 import dev.payoutdb.simulation.runtime.Violation;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -98,6 +99,16 @@ final class SimulatedProviders implements ProviderSource {
         @Override
         public void readReceiptLog(String cursor, Consumer<BankProvider.ReadResult> onResult) {
             connection.readReceiptLog(cursor, result -> onResult.accept(filterReceipts(result)));
+        }
+
+        @Override
+        public void probeBank(List<String> idempotencyKeys, Consumer<BankProvider.ReadResult> onResult) {
+            connection.probeBank(idempotencyKeys, result -> onResult.accept(filterReceipts(result)));
+        }
+
+        @Override
+        public Optional<String> findBankAccountId() {
+            return connection.findBankAccountId();
         }
 
         private BankProvider.ReadResult filterReceipts(BankProvider.ReadResult result) {

@@ -12,6 +12,7 @@ import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.World;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ final class BankConnection implements BankProvider {
     private final SimulatedBank bank;
     private final String gatewayName;
     private final SimulatedEventLoop loop;
+    private Optional<String> deliveredAccountId = Optional.empty();
 
     BankConnection(World world, SimulatedBank bank, String gatewayName, SimulatedEventLoop loop) {
         this.world = world;
@@ -75,12 +77,24 @@ final class BankConnection implements BankProvider {
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         verify(idempotencyKeys.size() <= MAX_LOOKUP_KEYS, "request-size", "Looked up %s keys", idempotencyKeys.size());
         List<String> keys = List.copyOf(idempotencyKeys);
-        readReceipts(() -> bank.lookUpReceipts(keys), onResult);
+        readReceipts(bank.getFaults(), () -> bank.lookUpReceipts(keys), onResult);
     }
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-        readReceipts(() -> bank.readPage(cursor), onResult);
+        readReceipts(bank.getFaults(), () -> bank.readPage(cursor), onResult);
+    }
+
+    @Override
+    public void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        List<String> keys = List.copyOf(idempotencyKeys);
+        readReceipts(
+                bank.areProbesDisturbed() ? bank.getFaults() : BankFaults.NONE, () -> bank.answerProbe(keys), onResult);
+    }
+
+    @Override
+    public Optional<String> findBankAccountId() {
+        return deliveredAccountId;
     }
 
     @Override
@@ -93,7 +107,15 @@ final class BankConnection implements BankProvider {
         BankFaults faults = bank.getFaults();
         SeededRandom random = world.random();
         SimulatedBank.HeldRefusal heldRefusal = bank.takeHeldRefusal();
-        if (heldRefusal != null) {
+        if (bank.isRoutedToSandbox()) {
+            world.trace().countPath("bank.sent-to-sandbox");
+            bank.loseRequest(payouts);
+            replyAfter(
+                    2 * drawOneWayMs(),
+                    onResult,
+                    new SubmitResult.Answered(
+                            payouts.stream().map(bank.getSandbox()::logArrival).toList()));
+        } else if (heldRefusal != null) {
             world.trace().countPath("bank.held-refusal");
             bank.recordFalseRefusal();
             bank.acceptRequest(payouts, heldRefusal.holdMs(), _ -> {});
@@ -148,8 +170,7 @@ final class BankConnection implements BankProvider {
         }
     }
 
-    private void readReceipts(Supplier<ReadResult> read, Consumer<ReadResult> onResult) {
-        BankFaults faults = bank.getFaults();
+    private void readReceipts(BankFaults faults, Supplier<ReadResult> read, Consumer<ReadResult> onResult) {
         if (!isReady() || world.random().drawChance(faults.lostReplyProbability())) {
             replyAfter(
                     world.random().drawLogUniform(1, REQUEST_TIMEOUT_MS), onResult, new ReadResult.Failed("timeout"));
@@ -161,7 +182,11 @@ final class BankConnection implements BankProvider {
     }
 
     private <T> void replyAfter(long delayMs, Consumer<T> onResult, T result) {
-        loop.schedule(delayMs, () -> onResult.accept(result));
+        Optional<String> accountId = bank.findAccountId();
+        loop.schedule(delayMs, () -> {
+            deliveredAccountId = accountId;
+            onResult.accept(result);
+        });
     }
 
     private long drawOneWayMs() {

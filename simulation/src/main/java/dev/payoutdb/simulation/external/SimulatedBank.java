@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** The provider's receipt log. It knows no epochs and never deduplicates: a second arrival of a key is a violation. */
 public final class SimulatedBank {
     private static final String REWRITTEN_NAME_SUFFIX = " (VERIFIED)";
-    private static final int SOLE_REJECTIONS_BEFORE_OPERATOR = 5;
 
     private final World world;
     private final BankProvider.Limits limits;
@@ -65,7 +65,11 @@ public final class SimulatedBank {
     private final Set<String> refusedKeys = new HashSet<>();
     private final Multiset<String> soleRejections = HashMultiset.create();
     private final Map<String, Arrival> returnsByKey = new HashMap<>();
+    private final SimulatedSandbox sandbox = new SimulatedSandbox();
     private BankFaults faults = BankFaults.NONE;
+    private Optional<String> accountId = Optional.empty();
+    private boolean isRoutedToSandbox;
+    private boolean disturbsProbes;
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
 
@@ -229,9 +233,13 @@ public final class SimulatedBank {
         return returnsByKey.containsKey(idempotencyKey);
     }
 
-    /** Returns whether a gateway may leave a refused payout to an operator, because the bank keeps rejecting it. */
-    public boolean isRefusalFinal(String idempotencyKey) {
-        return soleRejections.count(idempotencyKey) >= SOLE_REJECTIONS_BEFORE_OPERATOR;
+    public boolean isUnacceptable(String idempotencyKey) {
+        return unacceptableKeys.contains(idempotencyKey);
+    }
+
+    /** Returns how many requests the bank has rejected that had only {@code idempotencyKey}. */
+    public int countSoleRejections(String idempotencyKey) {
+        return soleRejections.count(idempotencyKey);
     }
 
     /** Returns whether the key's last request was refused, and some refusal had been false by {@code timeNanos}. */
@@ -302,6 +310,46 @@ public final class SimulatedBank {
         return arrivals.getLast().visibleAtMs() <= world.scheduler().getNowMs() + lagBoundMs;
     }
 
+    /** Makes the bank name its account in every reply. Its sandbox then names another. */
+    public void setAccountId(String id) {
+        accountId = Optional.of(id);
+    }
+
+    Optional<String> findAccountId() {
+        return accountId.map(id -> isRoutedToSandbox ? id + "-sandbox" : id);
+    }
+
+    /** Sets whether the sandbox answers at the bank's URL. */
+    public void setRoutedToSandbox(boolean isRouted) {
+        world.trace().recordEvent(isRouted ? "fault.sandbox" : "bank.route-repaired");
+        isRoutedToSandbox = isRouted;
+    }
+
+    public boolean isRoutedToSandbox() {
+        return isRoutedToSandbox;
+    }
+
+    public SimulatedSandbox getSandbox() {
+        return sandbox;
+    }
+
+    /** Applies the faults, {@link #hideReceipts} and {@link #overrideLookups} to the gateways' probes too. Otherwise a script can aim them at other requests. */
+    public void disturbProbes() {
+        disturbsProbes = true;
+    }
+
+    boolean areProbesDisturbed() {
+        return disturbsProbes;
+    }
+
+    BankProvider.ReadResult answerProbe(List<String> idempotencyKeys) {
+        world.trace().countPath("bank.probe");
+        if (disturbsProbes && lookupOverride != null) {
+            return lookupOverride;
+        }
+        return findReceipts(idempotencyKeys, disturbsProbes);
+    }
+
     public void setFaults(BankFaults faults) {
         this.faults = faults;
     }
@@ -362,6 +410,7 @@ public final class SimulatedBank {
     public void clearFaults() {
         faults = BankFaults.NONE;
         disconnectedGateways.clear();
+        isRoutedToSandbox = false;
     }
 
     public @Nullable Receipt findReceipt(String idempotencyKey) {
@@ -435,14 +484,18 @@ public final class SimulatedBank {
     }
 
     BankProvider.ReadResult lookUpReceipts(List<String> idempotencyKeys) {
-        if (lookupOverride != null) {
-            return lookupOverride;
+        return lookupOverride != null ? lookupOverride : findReceipts(idempotencyKeys, true);
+    }
+
+    private BankProvider.ReadResult findReceipts(List<String> idempotencyKeys, boolean omitsHidden) {
+        if (isRoutedToSandbox) {
+            return sandbox.lookUpReceipts(idempotencyKeys);
         }
         List<Receipt> receipts = idempotencyKeys.stream()
                 .distinct()
                 .flatMap(key -> Stream.concat(
                         Stream.ofNullable(arrivalsByKey.get(key)), Stream.ofNullable(returnsByKey.get(key))))
-                .filter(arrival -> isVisible(arrival) && !isHidden(arrival))
+                .filter(arrival -> isVisible(arrival) && !(omitsHidden && isHidden(arrival)))
                 .map(this::readReceipt)
                 .toList();
         return new BankProvider.ReadResult.Page(receipts, "");
@@ -450,6 +503,9 @@ public final class SimulatedBank {
 
     BankProvider.ReadResult readPage(String cursor) {
         world.trace().countPath("bank.log-page");
+        if (isRoutedToSandbox) {
+            return sandbox.readPage();
+        }
         cursorsExpired &= !cursor.isEmpty();
         if (cursorsExpired) {
             world.trace().countPath("bank.cursor-rejected");

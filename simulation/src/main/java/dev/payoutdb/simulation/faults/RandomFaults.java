@@ -78,6 +78,7 @@ public final class RandomFaults {
         this.cluster = cluster;
         this.operator = operator;
         world = cluster.getWorld();
+        cluster.getBank().disturbProbes();
         random = world.random().split();
         clock = new FaultClock(cluster, random);
         budget = new DataLossBudget(cluster);

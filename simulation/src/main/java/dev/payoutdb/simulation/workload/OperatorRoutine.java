@@ -1,11 +1,15 @@
 package dev.payoutdb.simulation.workload;
 
+import dev.payoutdb.core.proto.BankIdentity;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.BankState;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.AgreedFields;
+import dev.payoutdb.server.protocol.BankIdentities;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.LedgerModel;
@@ -70,6 +74,7 @@ public final class OperatorRoutine {
                 operator.setOutboxPaused(shard, false);
             }
             confirmChangeOfBank(shard);
+            confirmBankStatements(shard);
             if (resolving) {
                 operator.listPayouts(
                         shard,
@@ -79,6 +84,25 @@ public final class OperatorRoutine {
                         result -> Results.findValue(result)
                                 .ifPresent(reply -> reply.getPayoutsList().forEach(this::cancelAndReplace)));
             }
+        }
+    }
+
+    /** Follows the remedies of {@code refusals_unconfirmed} and {@code bank_identity_mismatch}, after asking the bank. */
+    private void confirmBankStatements(int shard) {
+        Machine primary = cluster.getPrimary(shard);
+        if (!primary.isRunning()) {
+            return;
+        }
+        if (primary.listConditionCodes().contains("refusals_unconfirmed")) {
+            operator.confirmConfiguration(shard, "refusals", "trusted");
+        }
+        ShardState state = primary.getNode().getState();
+        BankIdentity identity =
+                BankState.getIdentity(state, state.getConfiguration().getProvider());
+        if (identity.getAnchorsCount() > 0
+                && identity.getAnchorsList().stream()
+                        .allMatch(anchor -> cluster.getBank().isKeyUnreadable(anchor.getIdempotencyKey()))) {
+            operator.confirmConfiguration(shard, BankIdentities.CONFIRMATION_FIELD, identity.getProvider());
         }
     }
 

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -19,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bank that refuses, rewrites and returns payouts. */
 class BankBehaviorTest extends Scenario {
@@ -71,12 +71,12 @@ class BankBehaviorTest extends Scenario {
         cluster.runFor(60_000);
         long rejectionCount = countPath("bank.rejected");
         cluster.runFor(40_000);
-        assertThat(countPath("bank.rejected")).isEqualTo(rejectionCount);
-        assertThat(readPayout(keys.getFirst()).getState()).isEqualTo(PayoutState.UNCERTAIN);
+        assertThat(countPath("bank.rejected")).isBetween(rejectionCount + 1, rejectionCount + 3);
+        assertRejectedAlone(keys.getFirst());
     }
 
     @SeededTest
-    void leavesAdjacentRejectedPayoutsToAnOperator(long seed) {
+    void keepsAdjacentRejectedPayoutsPendingWithABackoff(long seed) {
         start(seed);
         setBankConnected(false);
         List<String> rejectedKeys = writePayouts(30).subList(0, 3);
@@ -85,8 +85,15 @@ class BankBehaviorTest extends Scenario {
         cluster.runFor(60_000);
         long rejectionCount = countPath("bank.rejected");
         cluster.runFor(40_000);
-        assertThat(countPath("bank.rejected")).isEqualTo(rejectionCount);
-        assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
+        assertThat(countPath("bank.rejected")).isBetween(rejectionCount + 3, rejectionCount + 9);
+        rejectedKeys.forEach(this::assertRejectedAlone);
+    }
+
+    private void assertRejectedAlone(String key) {
+        StoredPayout payout = readPayout(key);
+        assertThat(payout.getState()).isEqualTo(PayoutState.PENDING);
+        assertThat(payout.getRejection().getAlone()).isTrue();
+        assertThat(payout.getRejection().getError()).isEqualTo("HTTP 422");
     }
 
     @Test
@@ -168,6 +175,7 @@ class BankBehaviorTest extends Scenario {
         assertThat(bank.getReceipts()).hasSizeLessThan(10);
 
         bank.acceptAllPayouts();
+        cluster.runFor(180_000 / 4);
 
         awaitReceipts(keys);
     }
@@ -220,7 +228,7 @@ class BankBehaviorTest extends Scenario {
         for (int index = 0; index < 12; index++) {
             awaitState(writeAmount(0, 1), PayoutState.PAID);
             assertThat(listBankAlarms())
-                    .anySatisfy(message -> assertThat(message).contains(keys));
+                    .anySatisfy(message -> assertThat(message).contains("of 3 payouts"));
             cluster.runFor(resendDelayMs / 4);
         }
 
@@ -233,7 +241,7 @@ class BankBehaviorTest extends Scenario {
             cluster.runFor(lagBoundMs + 60_000);
         } else {
             bank.acceptAllPayouts();
-            cluster.runFor(resendDelayMs);
+            cluster.runFor(resendDelayMs + getMaxBackoffMs());
             awaitReceipts(keys);
         }
         assertThat(listBankAlarms()).isEmpty();
@@ -243,29 +251,14 @@ class BankBehaviorTest extends Scenario {
         return cluster.getMachines().stream()
                 .flatMap(machine -> machine.listConditions().stream())
                 .filter(condition ->
-                        condition.getCode().equals("bank_circuit_open") && condition.getSeverity() == Severity.CRITICAL)
+                        condition.getCode().equals("rejected_payouts") && condition.getSeverity() == Severity.CRITICAL)
                 .map(Condition::getMessage)
                 .toList();
     }
 
     @Test
-    void leavesRejectedPayoutsToAnOperatorOnceTheBankAcceptsAsMuch() {
-        start(2);
-        List<String> rejectedKeys = writeWageBacklog(10, 1);
-        rejectedKeys.forEach(bank::rejectPayout);
-        cluster.runFor(60_000);
-        assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
-
-        awaitReceipts(List.of(writeAmount(0, WAGE_MINOR)));
-        cluster.runFor(60_000);
-
-        assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
-    }
-
-    @Test
-    @ExpectedToFail(value = "The replies equal those for a bad payout", withExceptions = AssertionError.class)
     void keepsASingleUnfundedPayoutPending() {
-        runSetUp(() -> start(2));
+        start(2);
         bank.setFunds(4 * WAGE_MINOR);
         List<String> keys = writeWageBacklog(5, 1);
         cluster.runFor(60_000);
@@ -299,24 +292,13 @@ class BankBehaviorTest extends Scenario {
                 .toList();
         bank.acceptAllPayouts();
         assertThat(states).hasSizeGreaterThanOrEqualTo(minUnfundedCount).containsOnly(PayoutState.PENDING);
-        cluster.runFor(60_000);
+        cluster.runFor(60_000 + getMaxBackoffMs());
         awaitReceipts(keys);
     }
 
-    @Test
-    @ExpectedToFail(value = "The replies equal those after the funds have ended", withExceptions = AssertionError.class)
-    void leavesManyRejectedPayoutsOfAnIdleClusterToAnOperator() {
-        start(2);
-        List<String> rejectedKeys = writeBacklog(200).subList(50, 150);
-        rejectedKeys.forEach(bank::rejectPayout);
-        cluster.runFor(120_000);
-
-        try {
-            assertThat(rejectedKeys).allMatch(key -> readPayout(key).getState() == PayoutState.UNCERTAIN);
-        } finally {
-            bank.acceptAllPayouts();
-            cluster.runFor(60_000);
-        }
+    /** A backoff is a quarter of the time since the first rejection. */
+    private long getMaxBackoffMs() {
+        return cluster.getWorld().scheduler().getNowMs() / 4;
     }
 
     @ParameterizedTest

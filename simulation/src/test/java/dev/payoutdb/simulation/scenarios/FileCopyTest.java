@@ -79,6 +79,8 @@ class FileCopyTest extends Scenario {
                 .filteredOn(packet -> !getFileName(packet).isEmpty())
                 .extracting(Packet::destination)
                 .containsOnly(standby.getName(), firstPrimary.getName());
+        standby.verifyStore();
+        runUntil("the damaged store is repaired", () -> !standby.getStore().hasDamage());
     }
 
     private void startWithPayouts(long seed) {

@@ -3,10 +3,13 @@ package dev.payoutdb.simulation.scenarios;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Results;
+import java.util.Optional;
 
 /** The steps of a forced failover, on a cluster with all witnesses in east. */
 abstract class ForcedScenario extends Scenario {
@@ -44,7 +47,12 @@ abstract class ForcedScenario extends Scenario {
                 () -> cluster.getModel(0).getPromotedEpoch()
                                 == cluster.getModel(0).getEpoch()
                         && cluster.getPrimary(0).getNode().getState().permits(ShardOperation.READ_ROWS));
-        assertError(tryRead(createSession(), key, ZERO_BUDGET), ErrorCode.SHARD_UNAVAILABLE);
+        Result<StoredPayout> result = tryRead(createSession(), key, ZERO_BUDGET);
+        if (Results.findErrorCode(result).equals(Optional.of(ErrorCode.STALENESS_BUDGET_EXCEEDED))) {
+            // The router did not know the new primary yet.
+            result = tryRead(createSession(), key, ZERO_BUDGET);
+        }
+        assertError(result, ErrorCode.SHARD_UNAVAILABLE);
         return cluster.getPrimary(0).getNode().getState().getPayout(key);
     }
 

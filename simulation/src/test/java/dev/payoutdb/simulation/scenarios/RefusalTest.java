@@ -298,16 +298,15 @@ class RefusalTest extends Scenario {
         if (declaresStatuses) {
             declareNotProcessedStatus();
         }
-        setBankConnected(false);
-        List<String> keys = writePayouts(30);
+        List<String> keys = writeWhilePaused(() -> writePayouts(30));
         bank.rejectPayout(keys.getFirst());
-        setBankConnected(true);
 
         cluster.runUntil(
-                "the payout is left to an operator",
-                5 * lagBoundMs + TIMEOUT_MS,
-                () -> bank.isRefusalFinal(keys.getFirst()));
-        awaitReceipts(keys.subList(1, keys.size()));
+                "the payout is rejected twice by itself",
+                3 * lagBoundMs + TIMEOUT_MS,
+                () -> bank.countSoleRejections(keys.getFirst()) >= 2);
+        assertThat(bank.getReceipts()).hasSize(keys.size() - 1);
+        assertThat(readPayout(keys.getFirst()).getState()).isEqualTo(PayoutState.PENDING);
     }
 
     @ParameterizedTest
@@ -317,10 +316,8 @@ class RefusalTest extends Scenario {
         if (declaresStatuses) {
             declareNotProcessedStatus();
         }
-        setBankConnected(false);
-        List<String> keys = new ArrayList<>(writePayouts(150));
+        List<String> keys = new ArrayList<>(writeWhilePaused(() -> writePayouts(150)));
         bank.rejectPayout(keys.remove(rejectedIndex));
-        setBankConnected(true);
 
         cluster.runFor(LAG_BOUND_MS + TIMEOUT_MS);
         assertThat(bank.getReceipts()).hasSizeGreaterThanOrEqualTo(150 - 32);
@@ -329,8 +326,6 @@ class RefusalTest extends Scenario {
         cluster.runFor(LAG_BOUND_MS);
 
         awaitReceipts(keys);
-        bank.acceptAllPayouts();
-        cluster.runFor(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
     }
 
     /** A request of one payout is the likeliest to overtake a large one that the bank processes despite its 429. */
@@ -339,13 +334,15 @@ class RefusalTest extends Scenario {
     void verifiesNoThrottledRequestByALaterPayout(int shardCount, boolean failsOver) {
         startWithDefaultLagBound(new ClusterConfig().setShardCount(shardCount));
         declareNotProcessedStatus();
-        setBankConnected(false);
-        cluster.runFor(1_000);
-        List<String> keys = IntStream.range(0, 5 * shardCount)
+        List<String> keys = writeWhilePaused(() -> IntStream.range(0, 5 * shardCount)
                 .mapToObj(index -> write(createSession(), clients.createRequest(index % shardCount, 0)))
-                .toList();
-        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
-        setBankConnected(true);
+                .toList());
+        // The read that follows the pause is not throttled.
+        bank.addSendObserver((_, _) -> {
+            if (countPath("bank.throttled") == 0) {
+                bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+            }
+        });
         runUntil("the bank throttles", () -> countPath("bank.throttled") > 0);
         bank.setFaults(BankFaults.NONE);
         if (failsOver) {

@@ -312,11 +312,23 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the lost log and the gateways' memory had it", withExceptions = AssertionError.class)
-    void remembersAFalseRefusalThatFollowedTheBackup() {
-        runSetUp(this::restoreBackupFromBeforeAFalseRefusal);
+    void resendsNoRefusedPayoutAfterARestoreUntilAnOperatorConfirms() {
+        restoreBackupFromBeforeAFalseRefusal();
+        bank.setFaults(BankFaults.createRefusals(0, 1, 0));
+        String key = writePayout();
+        runUntil("the bank refuses a request", () -> countPath("bank.rejected") > 0);
+        bank.clearFaults();
 
-        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("bank_processed_refused_request");
+        cluster.runFor(TIMEOUT_MS);
+        awaitPromotionAfter(cluster.getPrimary(0)::crash);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertThat(bank.findReceipt(key)).isNull();
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PENDING);
+        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("refusals_unconfirmed");
+        operator.confirmConfiguration(0, "refusals", "trusted");
+        awaitState(key, PayoutState.PAID);
+        assertThat(cluster.getPrimary(0).listConditionCodes()).doesNotContain("refusals_unconfirmed");
     }
 
     private void restoreBackupFromBeforeAFalseRefusal() {
@@ -367,7 +379,6 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A resumed snapshot looks like a pause", withExceptions = AssertionError.class)
     void paysOnceAfterASnapshotWithMemoryIsResumed() {
         List<PayoutRequest> repeatedPayouts = new ArrayList<>();
         runSetUp(() -> {

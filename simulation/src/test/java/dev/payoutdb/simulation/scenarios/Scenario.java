@@ -46,6 +46,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
@@ -225,6 +226,15 @@ abstract class Scenario {
 
     PacketFilter isolate(List<Machine> side) {
         return network.dropPackets(SimulatedCluster.matchPartition(side, cluster.getOtherMachines(side)));
+    }
+
+    /** Runs {@code writer} while every outbox is paused, so that its payouts form a backlog without an outage of the bank. */
+    <T> T writeWhilePaused(Supplier<T> writer) {
+        cluster.getShards().forEach(shard -> operator.setOutboxPaused(shard, true));
+        cluster.runFor(1_000);
+        T result = writer.get();
+        cluster.getShards().forEach(shard -> operator.setOutboxPaused(shard, false));
+        return result;
     }
 
     void setBankConnected(boolean connected) {

@@ -56,8 +56,14 @@ class UnfinishedRestoreTest extends ForcedScenario {
         operator.confirmFence(0, getNewestLedger().getEpoch());
         runUntil("nothing blocks the sign-off", getNewestLedger()::isReadyForSignOff);
 
-        assertThat(Results.findValue(listPayouts(PayoutListing.newBuilder())).map(AdminReply::getPayoutsCount))
-                .contains(2);
+        assertThat(countListedPayouts(0)).isEqualTo(2);
+    }
+
+    private int countListedPayouts(long afterPosition) {
+        AdminReply page = Results.findValue(
+                        listPayouts(PayoutListing.newBuilder().setAfterPosition(afterPosition)))
+                .orElseThrow();
+        return page.getPayoutsCount() + (page.getNextPosition() == 0 ? 0 : countListedPayouts(page.getNextPosition()));
     }
 
     private Result<PayoutPage> listAccountPayouts() {

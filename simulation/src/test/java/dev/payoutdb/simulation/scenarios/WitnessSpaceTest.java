@@ -169,6 +169,9 @@ class WitnessSpaceTest extends Scenario {
         startWithSmallDisks(seed);
         PacketFilter stall = stallReplication();
         operator.setOutboxPaused(0, true);
+        runUntil(
+                "the outbox is paused",
+                () -> firstPrimary.getNode().getState().getHeader().getOutboxPaused());
         List<String> keys = writeUntilRefused(500);
         for (Machine witness : cluster.getMachines(ProcessKind.WITNESS)) {
             SimulatedDisk disk = witness.getDisk();

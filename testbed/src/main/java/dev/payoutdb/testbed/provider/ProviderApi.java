@@ -57,15 +57,18 @@ final class ProviderApi {
 
     private final Vertx vertx;
     private final ReceiptLog log;
+    private final String accountIdSuffix;
     private final SettingsFile settingsFile;
     private final byte[] expectedAuthorization;
     private double permitBalance = Double.POSITIVE_INFINITY;
     private long permitsRefilledAtNanos = System.nanoTime();
     private int heldRequestCount;
 
-    ProviderApi(Vertx vertx, ReceiptLog log, SettingsFile settingsFile, String token) {
+    /** {@code accountIdSuffix} tells a sandbox from the bank. */
+    ProviderApi(Vertx vertx, ReceiptLog log, String accountIdSuffix, SettingsFile settingsFile, String token) {
         this.vertx = vertx;
         this.log = log;
+        this.accountIdSuffix = accountIdSuffix;
         this.settingsFile = settingsFile;
         this.expectedAuthorization = ("Bearer " + token).getBytes(StandardCharsets.UTF_8);
     }
@@ -76,6 +79,9 @@ final class ProviderApi {
                 .putHeader("Max-Payouts-Per-Request", Integer.toString(settings.maxPayoutsPerRequest()))
                 .putHeader("Max-Requests-Per-Second", Integer.toString(settings.maxRequestsPerSecond()))
                 .putHeader("Max-Receipt-Lag-Ms", Long.toString(getReceiptLagBoundMs(settings)));
+        if (!settings.bankAccountId().isEmpty()) {
+            response.putHeader("Bank-Account-Id", settings.bankAccountId() + accountIdSuffix);
+        }
         Future<byte[]> reply;
         try {
             reply = routeRequest(request, settings);
@@ -104,10 +110,14 @@ final class ProviderApi {
         if (!MessageDigest.isEqual(expectedAuthorization, authorization.getBytes(StandardCharsets.UTF_8))) {
             throw new Refusal(401, "unauthorized", "The Authorization header must hold the provider's bearer token");
         }
+        if (settings.outageStatus() != 0 && isBankApi(request)) {
+            throw new Refusal(settings.outageStatus(), "outage", "Simulated outage");
+        }
         return switch (route) {
             case "POST /v1/submissions" -> handleSubmission(request, settings);
             case "POST /v1/receipts/lookup" -> handleLookup(request, settings);
             case "GET /v1/receipts" -> handleList(request, settings);
+            case "POST /v1/manual-payments" -> handleManualPayments(request);
             case "POST /v1/returns" -> handleReturns(request);
             case "GET /v1/limits" -> createReply("{}");
             case "GET /v1/settings" -> createReply(settings.toJson());
@@ -200,6 +210,20 @@ final class ProviderApi {
 
     private Future<List<LoggedReceipt>> appendArrivals(List<ReceiptLog.Arrival> arrivals) {
         return Future.fromCompletionStage(log.append(arrivals), vertx.getOrCreateContext());
+    }
+
+    /** Returns whether a gateway could send {@code request}. The other endpoints control the simulation. */
+    static boolean isBankApi(HttpServerRequest request) {
+        return List.of("/v1/submissions", "/v1/receipts", "/v1/receipts/lookup", "/v1/limits")
+                .contains(request.path());
+    }
+
+    /** Stands for the bank's other channels, which no setting disturbs. */
+    private Future<byte[]> handleManualPayments(HttpServerRequest request) {
+        return readBody(request)
+                .compose(body -> runBlocking(() -> parseArrivals(body, ProviderSettings.DEFAULTS)))
+                .compose(this::appendArrivals)
+                .compose(receipts -> runBlocking(() -> LoggedReceipt.encodeReceipts(receipts)));
     }
 
     private Future<byte[]> handleReturns(HttpServerRequest request) {

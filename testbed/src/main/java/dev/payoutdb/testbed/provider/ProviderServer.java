@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.provider;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import dev.payoutdb.storage.disk.Directories;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -14,6 +15,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The simulated bank. It logs every arrival, never deduplicates, and knows no epochs. */
 public final class ProviderServer implements AutoCloseable {
@@ -21,12 +24,14 @@ public final class ProviderServer implements AutoCloseable {
 
     private final Vertx vertx;
     private final ReceiptLog log;
+    private final SandboxLog sandboxLog;
     private final SettingsFile settingsFile;
     private final int port;
 
-    private ProviderServer(Vertx vertx, ReceiptLog log, SettingsFile settingsFile, int port) {
+    private ProviderServer(Vertx vertx, ReceiptLog log, SandboxLog sandboxLog, SettingsFile settingsFile, int port) {
         this.vertx = vertx;
         this.log = log;
+        this.sandboxLog = sandboxLog;
         this.settingsFile = settingsFile;
         this.port = port;
     }
@@ -56,12 +61,20 @@ public final class ProviderServer implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         try {
             settingsFile.updateSettings(settingChanges);
+            ProviderApi bank = new ProviderApi(vertx, log, "", settingsFile, token);
+            SandboxLog sandboxLog = new SandboxLog(dataDirectory.resolve("sandbox"));
+            Supplier<ProviderApi> sandbox =
+                    Suppliers.memoize(() -> new ProviderApi(vertx, sandboxLog.open(), "-sandbox", settingsFile, token));
             HttpServer server = waitFor(vertx.createHttpServer(new HttpServerOptions()
                             .setHttp2ClearTextEnabled(false)
                             .setHandle100ContinueAutomatically(true))
-                    .requestHandler(new ProviderApi(vertx, log, settingsFile, token)::handleRequest)
+                    .requestHandler(
+                            request -> (settingsFile.getSettings().servesSandbox() && ProviderApi.isBankApi(request)
+                                            ? sandbox.get()
+                                            : bank)
+                                    .handleRequest(request))
                     .listen(port, host));
-            return new ProviderServer(vertx, log, settingsFile, server.actualPort());
+            return new ProviderServer(vertx, log, sandboxLog, settingsFile, server.actualPort());
         } catch (RuntimeException e) {
             waitFor(vertx.close());
             log.close();
@@ -94,6 +107,7 @@ public final class ProviderServer implements AutoCloseable {
     public void close() {
         waitFor(vertx.close());
         try {
+            sandboxLog.close();
             log.close();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot close the receipt log", e);
@@ -102,5 +116,33 @@ public final class ProviderServer implements AutoCloseable {
 
     private static <T> T waitFor(Future<T> future) {
         return future.toCompletionStage().toCompletableFuture().join();
+    }
+
+    /** The sandbox's receipts. Its directory exists only once the sandbox has got a request. */
+    private static final class SandboxLog {
+        private final Path directory;
+        private volatile @Nullable ReceiptLog log;
+
+        SandboxLog(Path directory) {
+            this.directory = directory;
+        }
+
+        ReceiptLog open() {
+            try {
+                Directories.createPrivateDirectory(directory);
+                ReceiptLog opened = ReceiptLog.open(directory);
+                log = opened;
+                return opened;
+            } catch (IOException e) {
+                throw new UncheckedIOException("Cannot open the sandbox's receipt log in " + directory, e);
+            }
+        }
+
+        void close() throws IOException {
+            ReceiptLog opened = log;
+            if (opened != null) {
+                opened.close();
+            }
+        }
     }
 }

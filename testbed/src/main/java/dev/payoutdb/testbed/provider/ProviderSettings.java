@@ -35,10 +35,13 @@ public record ProviderSettings(
         boolean normalizesPayouts,
         boolean listsNewestFirst,
         String unloggedKey,
-        String changedKey) {
+        String changedKey,
+        int outageStatus,
+        String bankAccountId,
+        boolean servesSandbox) {
 
-    public static final ProviderSettings DEFAULTS =
-            new ProviderSettings(40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "");
+    public static final ProviderSettings DEFAULTS = new ProviderSettings(
+            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", 0, "", false);
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -60,6 +63,13 @@ public record ProviderSettings(
         checkMinimum("visibility_delay_ms", visibilityDelayMs, 0);
         checkProbability("throttle_after_acceptance_probability", throttleAfterAcceptanceProbability);
         checkProbability("rejection_probability", rejectionProbability);
+        checkArgument(
+                outageStatus == 0 || (outageStatus >= 300 && outageStatus <= 599),
+                "outage_status must be 0, or from 300 to 599, was %s",
+                outageStatus);
+        checkArgument(
+                bankAccountId != null && bankAccountId.matches("[!-~]*"),
+                "bank_account_id must be printable ASCII without spaces");
     }
 
     /**

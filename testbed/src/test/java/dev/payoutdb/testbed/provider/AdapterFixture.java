@@ -95,6 +95,10 @@ abstract class AdapterFixture {
                 adapter.submit(bodies, createLoop().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), onResult));
     }
 
+    BankProvider.ReadResult probeBank() throws Exception {
+        return awaitResult(onResult -> adapter.probeBank(List.of(), onResult));
+    }
+
     <T> T awaitResult(Consumer<Consumer<T>> operation) throws Exception {
         await().pollInterval(Duration.ofMillis(5)).until(adapter::isReady);
         CompletableFuture<T> result = new CompletableFuture<>();

@@ -33,14 +33,12 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the gateway's HTTP adapter against the simulated provider, over real sockets. */
 class HttpBankProviderTest extends AdapterFixture {
@@ -113,28 +111,14 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     @Test
-    void isNotReadyWithAWrongToken() {
-        try (BankProvider unauthorized = openAdapter(server.getPort(), "wrong-token")) {
-            await().until(adapter::isReady);
-            await().during(QUIET_PERIOD).until(() -> !unauthorized.isReady());
-        }
-    }
+    void failsTheProbeWithAWrongToken() throws Exception {
+        adapter.close();
+        adapter = openAdapter(server.getPort(), "wrong-token");
 
-    @ParameterizedTest(name = "status={0}")
-    @ValueSource(ints = {301, 404, 405, 503})
-    void isNotReadyWhileTheUrlServesNoProviderApi(int status) throws IOException {
-        AtomicInteger probeCount = new AtomicInteger();
-        HttpServer site = startServer(exchange -> {
-            probeCount.incrementAndGet();
-            exchange.sendResponseHeaders(status, -1);
-            exchange.close();
-        });
-        try (BankProvider misconfigured = openAdapter(site.getAddress().getPort(), TOKEN)) {
-            await().until(() -> probeCount.get() >= 3);
-            await().during(QUIET_PERIOD).until(() -> !misconfigured.isReady());
-        } finally {
-            site.stop(0);
-        }
+        assertThat(probeBank())
+                .isInstanceOfSatisfying(
+                        BankProvider.ReadResult.Failed.class,
+                        failed -> assertThat(failed.reason()).contains("401"));
     }
 
     @Test
@@ -149,11 +133,11 @@ class HttpBankProviderTest extends AdapterFixture {
     @Test
     void writesNoPayoutToAConnectionThatDiedWhileIdle() throws Exception {
         try (SocketBank bank = connectSocketBank()) {
-            assertThat(submitAfterIdlePeriod(bank, 10_000)).isInstanceOf(SubmitResult.Answered.class);
-            waitUntilIdle(bank);
+            assertThat(submitAfterIdlePeriod(10_000)).isInstanceOf(SubmitResult.Answered.class);
+            waitUntilIdle();
             bank.restartSilently();
             assertThat(submitPayouts(createBodies(1), 10_000)).isInstanceOf(SubmitResult.NotWritten.class);
-            bank.suspendsProbes = false;
+
             await().until(() -> !(submitPayouts(createBodies(1), 10_000) instanceof SubmitResult.NotWritten));
             assertThat(bank.getBodyCount()).isEqualTo(2);
         }
@@ -162,9 +146,9 @@ class HttpBankProviderTest extends AdapterFixture {
     @Test
     void writesNoPayoutToAProviderThatHasStoppedAnswering() throws Exception {
         try (SocketBank bank = connectSocketBank()) {
-            assertThat(submitAfterIdlePeriod(bank, 10_000)).isInstanceOf(SubmitResult.Answered.class);
+            assertThat(submitAfterIdlePeriod(10_000)).isInstanceOf(SubmitResult.Answered.class);
             bank.expectationStatus = SocketBank.NO_STATUS;
-            assertThat(submitAfterIdlePeriod(bank, 1_000)).isInstanceOf(SubmitResult.NotWritten.class);
+            assertThat(submitAfterIdlePeriod(1_000)).isInstanceOf(SubmitResult.NotWritten.class);
             await().during(QUIET_PERIOD).until(() -> bank.getBodyCount() == 1);
         }
     }
@@ -174,8 +158,7 @@ class HttpBankProviderTest extends AdapterFixture {
     void writesNoPayoutAfterARefusalOfTheHeaders(int status, String expectedResult) throws Exception {
         try (SocketBank bank = connectSocketBank()) {
             bank.expectationStatus = status;
-            assertThat(submitAfterIdlePeriod(bank, 10_000).getClass().getSimpleName())
-                    .isEqualTo(expectedResult);
+            assertThat(submitAfterIdlePeriod(10_000).getClass().getSimpleName()).isEqualTo(expectedResult);
             await().during(QUIET_PERIOD).until(() -> bank.getBodyCount() == 0);
         }
     }
@@ -186,144 +169,12 @@ class HttpBankProviderTest extends AdapterFixture {
         try (SocketBank bank = connectSocketBank()) {
             bank.expectationStatus = expectationStatus;
             // Silence may also be a dead connection, so the first body must not follow it.
-            assertThat(submitAfterIdlePeriod(bank, 3_000)).isInstanceOf(SubmitResult.NotWritten.class);
+            assertThat(submitAfterIdlePeriod(3_000)).isInstanceOf(SubmitResult.NotWritten.class);
             assertThat(bank.getBodyCount()).isZero();
             for (int round = 0; round < 2; round++) {
-                assertThat(submitAfterIdlePeriod(bank, 10_000)).isInstanceOf(SubmitResult.Answered.class);
+                assertThat(submitAfterIdlePeriod(10_000)).isInstanceOf(SubmitResult.Answered.class);
             }
             assertThat(bank.getExpectationCount()).isEqualTo(expectationStatus == 417 ? 1 : 2);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"<html>Portal</html>", "{\"status\": \"ok\"}", "", "{\"data\": []}", "{\"receipts\": []}"})
-    void isNotReadyWhileAWebApplicationAnswersEveryGet(String page) throws IOException {
-        AtomicInteger probeCount = new AtomicInteger();
-        HttpServer site = startServer(exchange -> {
-            probeCount.incrementAndGet();
-            sendText(exchange, 200, page);
-        });
-        try (BankProvider misconfigured = openAdapter(site.getAddress().getPort(), TOKEN)) {
-            await().until(() -> probeCount.get() >= 3);
-            await().during(QUIET_PERIOD).until(() -> !misconfigured.isReady());
-        } finally {
-            site.stop(0);
-        }
-    }
-
-    @Test
-    void isNotReadyWhileAnUnknownServerThrottlesEveryRequest() throws IOException {
-        AtomicInteger probeCount = new AtomicInteger();
-        HttpServer site = startServer(exchange -> {
-            probeCount.incrementAndGet();
-            sendText(exchange, 429, "{}");
-        });
-        try (BankProvider misconfigured = openAdapter(site.getAddress().getPort(), TOKEN)) {
-            await().until(() -> probeCount.get() >= 1);
-            await().during(QUIET_PERIOD).until(() -> !misconfigured.isReady());
-            await().until(() -> misconfigured.getUnreadyReason().contains("429"));
-        } finally {
-            site.stop(0);
-        }
-    }
-
-    @ParameterizedTest(name = "status={0}")
-    @ValueSource(ints = {200, 404})
-    void staysUnreadyWhenTheServerThatReplacedTheBankThrottles(int status) throws Exception {
-        AtomicInteger replacementStatus = new AtomicInteger();
-        HttpServer site = startReplaceableBank(replacementStatus);
-        try {
-            replaceAdapter(site.getAddress().getPort());
-            await().until(adapter::isReady);
-            replacementStatus.set(status);
-            submitPayouts(createBodies(1), 10_000);
-            await().until(() -> adapter.getUnreadyReason().contains("GET /v1/receipts"));
-            replacementStatus.set(429);
-
-            await().until(() -> adapter.isReady() || adapter.getUnreadyReason().contains("429"));
-            assertThat(adapter.isReady()).isFalse();
-        } finally {
-            site.stop(0);
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "It looks like a bank that throttles", withExceptions = AssertionError.class)
-    void isNotReadyOnceAServerThatOnlyThrottlesHasReplacedTheBank() throws Exception {
-        AtomicInteger replacementStatus = new AtomicInteger();
-        HttpServer site = startReplaceableBank(replacementStatus);
-        try {
-            replaceAdapter(site.getAddress().getPort());
-            await().until(adapter::isReady);
-            // The outage causes probes.
-            replacementStatus.set(503);
-            submitPayouts(createBodies(1), 10_000);
-            await().until(() -> adapter.getUnreadyReason().contains("GET /v1/limits"));
-            replacementStatus.set(429);
-
-            await().until(() -> adapter.isReady() || adapter.getUnreadyReason().contains("429"));
-            assertThat(adapter.isReady()).isFalse();
-        } finally {
-            site.stop(0);
-        }
-    }
-
-    /** Starts a server that answers as a bank while {@code replacementStatus} is 0. */
-    private HttpServer startReplaceableBank(AtomicInteger replacementStatus) throws IOException {
-        return startServer(exchange -> {
-            exchange.getRequestBody().readAllBytes();
-            int status = replacementStatus.get();
-            if (status == 0) {
-                sendText(exchange, 200, "{\"data\": [], \"receipts\": []}");
-            } else {
-                sendText(exchange, status, "<html>Portal</html>");
-            }
-        });
-    }
-
-    @Test
-    void isNotReadyOnceAWebApplicationHasReplacedTheBank() throws Exception {
-        AtomicBoolean isReplaced = new AtomicBoolean();
-        AtomicInteger probeCount = new AtomicInteger();
-        HttpServer site = startServer(exchange -> {
-            exchange.getRequestBody().readAllBytes();
-            if (isReplaced.get() && exchange.getRequestMethod().equals("GET")) {
-                probeCount.incrementAndGet();
-            }
-            sendText(exchange, 200, isReplaced.get() ? "<html>Portal</html>" : "{\"data\": [], \"receipts\": []}");
-        });
-        try {
-            replaceAdapter(site.getAddress().getPort());
-            await().until(adapter::isReady);
-            isReplaced.set(true);
-            submitPayouts(createBodies(1), 10_000);
-            await().until(() -> probeCount.get() > 0);
-
-            await().untilAsserted(() -> assertThat(adapter.getUnreadyReason()).contains("provider.url"));
-            assertThat(adapter.isReady()).isFalse();
-        } finally {
-            site.stop(0);
-        }
-    }
-
-    @Test
-    void becomesReadyAtABankWithoutLimitsThatRejectsTheProbeKey() throws IOException {
-        HttpServer bank = startServer(exchange -> {
-            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-            if (body.contains("payoutdb-probe")) {
-                sendText(exchange, 422, "{\"error\": \"A key must be a UUID\"}");
-            } else {
-                sendText(exchange, 200, "{\"data\": [], \"receipts\": []}");
-            }
-        });
-        try (BankProvider probing = openAdapter(bank.getAddress().getPort(), TOKEN)) {
-            String status = await().until(
-                            () -> probing.isReady() ? "ready" : probing.getUnreadyReason(),
-                            text -> text.equals("ready") || text.contains("lookup got"));
-
-            assertThat(status).isEqualTo("ready");
-        } finally {
-            bank.stop(0);
         }
     }
 
@@ -346,67 +197,6 @@ class HttpBankProviderTest extends AdapterFixture {
                     .isInstanceOfSatisfying(
                             ReadResult.Page.class,
                             log -> assertThat(log.receipts()).hasSize(1));
-        } finally {
-            bank.stop(0);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"[]", "[\"PAY-1\"]"})
-    void becomesReadyAtABankThatAcceptsOnlyKeysOfItsOwnForm(String acceptedKeys) throws IOException {
-        HttpServer bank = startServer(exchange -> {
-            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-            sendText(
-                    exchange,
-                    body.isEmpty() || body.contains(acceptedKeys) ? 200 : 400,
-                    "{\"data\": [{\"idempotency_key\": \"PAY-1\"}], \"receipts\": []}");
-        });
-        try (BankProvider probing = openAdapter(bank.getAddress().getPort(), TOKEN)) {
-            await().until(probing::isReady);
-        } finally {
-            bank.stop(0);
-        }
-    }
-
-    @Test
-    void becomesReadyAtABankWithoutLimitsThatThrottlesEverySecondRequest() throws IOException {
-        AtomicInteger requestCount = new AtomicInteger();
-        HttpServer bank = startServer(exchange -> {
-            exchange.getRequestBody().readAllBytes();
-            if (requestCount.incrementAndGet() % 2 == 0) {
-                sendText(exchange, 429, "{}");
-                return;
-            }
-            switch (exchange.getRequestURI().getPath()) {
-                case "/v1/receipts" -> sendText(exchange, 200, "{\"data\": []}");
-                case "/v1/receipts/lookup" -> sendText(exchange, 200, "{\"receipts\": []}");
-                default -> sendText(exchange, 404, "{}");
-            }
-        });
-        try (BankProvider throttled = openAdapter(bank.getAddress().getPort(), TOKEN)) {
-            await().until(throttled::isReady);
-        } finally {
-            bank.stop(0);
-        }
-    }
-
-    @ParameterizedTest(name = "status={0}")
-    @CsvSource({"401, Rejected", "403, Unknown", "404, Unknown"})
-    void stopsSendingAtOnceWhenAWrittenSubmissionLosesAccess(int status, String expectedResult) throws Exception {
-        AtomicInteger currentStatus = new AtomicInteger(200);
-        HttpServer bank = startServerWithLookups(exchange -> {
-            if (exchange.getRequestBody().readAllBytes().length > 0) {
-                currentStatus.set(status);
-            }
-            sendText(exchange, currentStatus.get(), "{\"data\": []}");
-        });
-        try {
-            replaceAdapter(bank.getAddress().getPort());
-            assertThat(submitPayouts(createBodies(8), 10_000).getClass().getSimpleName())
-                    .isEqualTo(expectedResult);
-            assertThat(adapter.isReady()).isFalse();
-            currentStatus.set(200);
-            await().until(adapter::isReady);
         } finally {
             bank.stop(0);
         }
@@ -643,19 +433,15 @@ class HttpBankProviderTest extends AdapterFixture {
     }
 
     /** Returns when no connection has carried a reply for longer than the adapter relies on one. */
-    private void waitUntilIdle(SocketBank bank) throws InterruptedException {
+    private void waitUntilIdle() throws InterruptedException {
         await().until(adapter::isReady);
-        bank.suspendsProbes = true;
+
         Thread.sleep(IDLE_PERIOD);
     }
 
-    private SubmitResult submitAfterIdlePeriod(SocketBank bank, long timeoutMs) throws Exception {
-        waitUntilIdle(bank);
-        try {
-            return submitPayouts(createBodies(1), timeoutMs);
-        } finally {
-            bank.suspendsProbes = false;
-        }
+    private SubmitResult submitAfterIdlePeriod(long timeoutMs) throws Exception {
+        waitUntilIdle();
+        return submitPayouts(createBodies(1), timeoutMs);
     }
 
     private static HttpServer startServer(HttpHandler handler) throws IOException {

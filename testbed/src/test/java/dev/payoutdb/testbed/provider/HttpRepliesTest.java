@@ -96,21 +96,26 @@ class HttpRepliesTest extends AdapterFixture {
     void keepsRetryAfterWhenTheTokenChanges() throws Exception {
         bank.scriptedReplies.add(SocketBank.formatReply(429, "Retry-After: 3600\r\n", ""));
         assertThat(submitPayout()).isInstanceOf(SubmitResult.Throttled.class);
-        int probeCount = bank.getProbeCount();
+
         BankProviderConfig config = new BankProviderConfig(
                 "http", URI.create("http://127.0.0.1:" + bank.getPort()), "rotated", adapter.getLimits());
 
         try (BankProvider successor = new HttpBankProvider(config, createLoop(), List.of((HttpBankProvider) adapter))) {
             assertThat(successor.getUnreadyReason()).contains("Retry-After");
-            await().during(Duration.ofSeconds(1)).until(() -> bank.getProbeCount() == probeCount);
+            await().during(Duration.ofSeconds(1)).until(() -> !successor.isReady());
         }
     }
 
     @Test
-    void probesOnceWhileIdle() {
-        await().during(Duration.ofSeconds(2))
-                .untilAsserted(() -> assertThat(bank.requestLines)
-                        .containsExactly("get /v1/limits http/1.1", "get /v1/receipts?limit=1 http/1.1"));
+    void readsTheLimitsOnlyWithTheFirstOfSeveralProbes() throws Exception {
+        probeBank();
+        probeBank();
+
+        assertThat(bank.requestLines)
+                .containsExactly(
+                        "get /v1/limits http/1.1",
+                        "get /v1/receipts?limit=1 http/1.1",
+                        "get /v1/receipts?limit=1 http/1.1");
     }
 
     @ParameterizedTest

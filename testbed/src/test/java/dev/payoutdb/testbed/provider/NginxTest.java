@@ -15,7 +15,6 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
@@ -84,11 +83,9 @@ class NginxTest extends AdapterFixture {
     }
 
     @Test
-    void saysThatTheClientCertificateIsMissingAndBacksOff() throws Exception {
+    void saysThatTheClientCertificateIsMissing() throws Exception {
         connectToNginx(new Connection("", "", readFile("server.pem"), null, ""));
-        await().until(() -> adapter.getUnreadyReason().contains("No required SSL certificate"));
-        await().during(Duration.ofSeconds(2)).until(() -> !adapter.isReady());
-        assertThat(readFile("access.log").lines()).hasSizeLessThan(10);
+        assertThat(probeBank()).asString().contains("Failed", "No required SSL certificate");
     }
 
     @Test

@@ -1,7 +1,6 @@
 package dev.payoutdb.testbed.provider;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.awaitility.Awaitility.await;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,7 +8,6 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +25,6 @@ final class SocketBank implements AutoCloseable {
     volatile int expectationStatus = 100;
 
     /** Delays the replies to {@code GET} requests. */
-    volatile boolean suspendsProbes;
 
     /** The raw replies to the next requests with a body. */
     final Queue<String> scriptedReplies = new ConcurrentLinkedQueue<>();
@@ -39,7 +36,7 @@ final class SocketBank implements AutoCloseable {
     volatile boolean closesConnections;
 
     private final Set<Socket> scriptedSockets = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger probeCount = new AtomicInteger();
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> liveSockets = ConcurrentHashMap.newKeySet();
     private final AtomicInteger bodyCount = new AtomicInteger();
@@ -56,10 +53,6 @@ final class SocketBank implements AutoCloseable {
     /** Returns the number of requests of whose body at least one byte was read. */
     int getBodyCount() {
         return bodyCount.get();
-    }
-
-    int getProbeCount() {
-        return probeCount.get();
     }
 
     int getConnectionCount() {
@@ -105,13 +98,7 @@ final class SocketBank implements AutoCloseable {
             BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
             for (List<String> headers = readHeaders(input); !headers.isEmpty(); headers = readHeaders(input)) {
                 requestLines.add(headers.getFirst());
-                if (headers.getFirst().startsWith("get ")) {
-                    probeCount.incrementAndGet();
-                    await().atMost(Duration.ofMinutes(1))
-                            .pollInSameThread()
-                            .pollInterval(Duration.ofMillis(5))
-                            .until(() -> !suspendsProbes);
-                }
+
                 if (!liveSockets.contains(socket)) {
                     return;
                 }

@@ -4,6 +4,7 @@ import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_OK;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_THROTTLED;
 import static dev.payoutdb.server.gateway.http.ProviderExchange.STATUS_TOO_LARGE;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -20,6 +21,7 @@ import dev.payoutdb.server.gateway.http.ProviderExchange.NotWrittenException;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import dev.payoutdb.server.gateway.http.ProviderExchange.ReplyTooLargeException;
 import dev.payoutdb.server.gateway.http.ProviderHttpClient.Decoded;
+import dev.payoutdb.server.gateway.http.ProviderHttpClient.StatedAccount;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.Backoff;
 import io.vertx.core.Future;
@@ -30,9 +32,11 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,8 +59,9 @@ public final class HttpBankProvider implements BankProvider {
     private static final int REPLY_OVERHEAD_BYTES = 64 << 10;
 
     private static final int MAX_LOOKUP_PAGES = 1_000;
-    /** A submission that is unanswered for this long causes a probe, which finds a provider that has gone silent. */
-    private static final long SLOW_SUBMISSION_MS = 1_000;
+    private static final long PROBE_TIMEOUT_MS = 3_000;
+    private static final long LIMITS_INTERVAL_MS = 300_000;
+    private static final int MAX_LIMITS_BYTES = 1 << 20;
 
     private static final long SIZE_INCREASE_INTERVAL_MS = 600_000;
 
@@ -66,8 +71,7 @@ public final class HttpBankProvider implements BankProvider {
     private static final Set<Integer> ADAPTED_STATUSES = Set.of(STATUS_TOO_LARGE, 417);
 
     private static final int STATUS_UNAUTHORIZED = 401;
-    /** Statuses of a refused token or a lost route, which every further submission would get too. */
-    private static final Set<Integer> ACCESS_STATUSES = Set.of(403, 404, 405);
+
     /** Statuses that one payout of a request can cause. */
     private static final Set<Integer> CONTENT_STATUSES = Set.of(400, 403, 422, 451);
 
@@ -80,12 +84,23 @@ public final class HttpBankProvider implements BankProvider {
 
     private final ProviderHttpClient client;
     private final ProviderLimits limits;
-    private final ProviderProbe probe;
+
+    /** A load balancer's fast reply to the limits must not shorten the timeout of the probe. */
+    private final AdaptiveTimeout limitsTimeout = new AdaptiveTimeout(PROBE_TIMEOUT_MS);
+
+    private final AdaptiveTimeout probeTimeout = new AdaptiveTimeout(PROBE_TIMEOUT_MS);
+
     /** Follows the size of the receipts in the last page of the log. */
     private volatile int logPageSize = MAX_LOG_PAGE_SIZE;
 
     /** Only the loop uses it. */
     private Cancellable sizeIncreaseTimer = () -> {};
+
+    /** Only the loop uses it. */
+    private long limitsDueAtMs = Long.MIN_VALUE;
+
+    /** Only the loop uses it. */
+    private Optional<String> deliveredAccountId = Optional.empty();
 
     public HttpBankProvider(BankProviderConfig config, EventLoop loop) {
         this(config, loop, List.of());
@@ -99,8 +114,6 @@ public final class HttpBankProvider implements BankProvider {
         this.pacer = new RequestPacer(limits);
         predecessors.forEach(predecessor -> predecessor.pacer.copyPauseTo(pacer));
         this.client = new ProviderHttpClient(config, limits, pacer);
-        this.probe = new ProviderProbe(client);
-        probe.start();
     }
 
     /** Registers this adapter under the name {@code http}. */
@@ -128,12 +141,12 @@ public final class HttpBankProvider implements BankProvider {
 
     @Override
     public boolean isReady() {
-        return probe.getFailure().isEmpty() && client.canWriteNow();
+        return client.canWriteNow();
     }
 
     @Override
     public String getUnreadyReason() {
-        return Stream.of(pacer.isPaused() ? pacer.getPauseReason() : "", client.getConnectFailure(), probe.getFailure())
+        return Stream.of(pacer.isPaused() ? pacer.getPauseReason() : "", client.getConnectFailure())
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElse("No connection is idle");
@@ -150,25 +163,21 @@ public final class HttpBankProvider implements BankProvider {
         long startWallClockMs = loop.currentTimeMillis();
         long systemDeadlineNanos = System.nanoTime() + (deadlineNanos - loop.nanoTime());
         long deadlineWallClockMs = startWallClockMs + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - loop.nanoTime());
+        StatedAccount initialAccount = client.getStatedAccount();
         Future<SubmitResult> result = client.sendSubmission(
-                        bodies,
-                        systemDeadlineNanos,
-                        // The monotonic clock stops while the host is suspended.
-                        () -> System.nanoTime() - systemDeadlineNanos < 0
-                                && loop.currentTimeMillis() <= deadlineWallClockMs,
-                        computeMaxReplyBytes(bodies),
-                        new AsyncWriteGate(gate, loop),
-                        reply -> decodeSubmitReply(reply, bodies))
-                .andThen(outcome -> {
-                    if (outcome.failed() || outcome.result() instanceof SubmitResult.Unknown) {
-                        probe.requestProbe();
-                    }
-                });
-        client.runIfSlow(result, SLOW_SUBMISSION_MS, probe::requestLivenessProbe);
+                bodies,
+                systemDeadlineNanos,
+                // The monotonic clock stops while the host is suspended.
+                () -> System.nanoTime() - systemDeadlineNanos < 0 && loop.currentTimeMillis() <= deadlineWallClockMs,
+                computeMaxReplyBytes(bodies),
+                new AsyncWriteGate(gate, loop),
+                reply -> decodeSubmitReply(reply, bodies));
         deliverResult(
                 result.otherwise(error -> error instanceof NotWrittenException
                         ? new SubmitResult.NotWritten(String.valueOf(error.getMessage()))
                         : new SubmitResult.Unknown(error.toString())),
+                initialAccount,
+                (value, reason) -> value instanceof SubmitResult.Answered ? new SubmitResult.Unknown(reason) : value,
                 onResult);
     }
 
@@ -190,7 +199,7 @@ public final class HttpBankProvider implements BankProvider {
     }
 
     private SubmitResult classifyRefusal(Reply reply, int payoutCount) {
-        probe.reportAnnouncedOutage(reply);
+
         int status = reply.status();
         if (status == STATUS_THROTTLED) {
             return new SubmitResult.Throttled(reply.getRetryAfterMs());
@@ -209,9 +218,7 @@ public final class HttpBankProvider implements BankProvider {
         }
         // A 401 means that the request was not applied (RFC 9110). Like every refusal, it is verified before a resend.
         boolean isRejection = status == STATUS_UNAUTHORIZED || notProcessedStatuses.contains(status);
-        if (status == STATUS_UNAUTHORIZED || (!isRejection && ACCESS_STATUSES.contains(status))) {
-            probe.reportFailure("A submission got " + reply.describeError());
-        }
+
         return isRejection
                 ? new SubmitResult.Rejected(reply.describeError(), CONTENT_STATUSES.contains(status))
                 : new SubmitResult.Unknown(reply.describeError());
@@ -253,7 +260,7 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         deliverRead(
-                fetchLookup(idempotencyKeys, "", new ArrayList<>(), new HashSet<>())
+                () -> fetchLookup(idempotencyKeys, "", new ArrayList<>(), new HashSet<>(), readTimeout)
                         .recover(error ->
                                 error instanceof ReplyTooLargeException && idempotencyKeys.size() > SAFE_RECEIPT_COUNT
                                         ? fetchLookupInParts(
@@ -266,16 +273,19 @@ public final class HttpBankProvider implements BankProvider {
 
     /** Follows the lookup's cursors to its end, and adds each page to {@code receipts}. A page alone would prove nothing. */
     private Future<ReadResult> fetchLookup(
-            List<String> keys, String cursor, List<Receipt> receipts, Set<String> usedCursors) {
-        return client.sendLookup(
-                        keys, cursor, readTimeout, MAX_READ_BYTES, reply -> decodeReplyForKeys(reply, () -> keys))
+            List<String> keys,
+            String cursor,
+            List<Receipt> receipts,
+            Set<String> usedCursors,
+            AdaptiveTimeout timeout) {
+        return client.sendLookup(keys, cursor, timeout, MAX_READ_BYTES, reply -> decodeReplyForKeys(reply, () -> keys))
                 .compose(read -> {
                     if (!(read instanceof ReadResult.Page page)) {
                         return Future.succeededFuture(read);
                     }
                     receipts.addAll(page.receipts());
                     if (receipts.stream().mapToLong(Receipt::getSerializedSize).sum() > MAX_READ_BYTES) {
-                        return Future.failedFuture(new ReplyTooLargeException(MAX_READ_BYTES, true));
+                        return Future.failedFuture(new ReplyTooLargeException(MAX_READ_BYTES));
                     }
                     if (page.nextCursor().isEmpty()) {
                         return Future.succeededFuture(new ReadResult.Page(receipts, ""));
@@ -283,13 +293,14 @@ public final class HttpBankProvider implements BankProvider {
                     if (!usedCursors.add(page.nextCursor()) || usedCursors.size() > MAX_LOOKUP_PAGES) {
                         return Future.succeededFuture(new ReadResult.Failed("The pages of the lookup do not end"));
                     }
-                    return client.sendWithoutPermit(() -> fetchLookup(keys, page.nextCursor(), receipts, usedCursors));
+                    return client.sendWithoutPermit(
+                            () -> fetchLookup(keys, page.nextCursor(), receipts, usedCursors, timeout));
                 });
     }
 
     /** Adds the receipts of each part to {@code receipts}. A part that fails ends the lookup with its result. */
     private Future<ReadResult> fetchLookupInParts(Iterator<List<String>> parts, List<Receipt> receipts) {
-        return client.sendWithoutPermit(() -> fetchLookup(parts.next(), "", receipts, new HashSet<>()))
+        return client.sendWithoutPermit(() -> fetchLookup(parts.next(), "", receipts, new HashSet<>(), readTimeout))
                 .compose(read -> read instanceof ReadResult.Page && parts.hasNext()
                         ? fetchLookupInParts(parts, receipts)
                         : Future.succeededFuture(read));
@@ -298,7 +309,7 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
         deliverRead(
-                fetchLogPage(cursor, logPageSize)
+                () -> fetchLogPage(cursor, logPageSize)
                         .compose(reply -> !cursor.isEmpty() && CURSOR_REJECTION_STATUSES.contains(reply.status())
                                 ? Future.succeededFuture(ReadResult.Failed.CURSOR_REJECTED)
                                 : decodeLogPage(reply)),
@@ -326,18 +337,61 @@ public final class HttpBankProvider implements BankProvider {
         client.close();
     }
 
-    private void deliverRead(Future<ReadResult> read, Consumer<ReadResult> onResult) {
+    /** Only a probe that passes shows that the limits were the bank's own, and not the error page of its outage. */
+    @Override
+    public void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        Supplier<Future<ReadResult>> sendProbe = () -> idempotencyKeys.isEmpty()
+                ? client.sendGet("/v1/receipts?limit=1", probeTimeout, MAX_READ_BYTES)
+                        .compose(this::decodeLogPage)
+                : fetchLookup(idempotencyKeys, "", new ArrayList<>(), new HashSet<>(), probeTimeout);
+        boolean readsLimits = loop.monotonicMillis() >= limitsDueAtMs;
+        deliverRead(readsLimits ? () -> readLimitsBefore(sendProbe) : sendProbe, result -> {
+            if (result instanceof ReadResult.Failed) {
+                limitsDueAtMs = Long.MIN_VALUE;
+            } else if (readsLimits) {
+                limitsDueAtMs = loop.monotonicMillis() + LIMITS_INTERVAL_MS;
+            }
+            onResult.accept(result);
+        });
+    }
+
+    /** The endpoint is optional, and only the headers of its reply count. */
+    private Future<ReadResult> readLimitsBefore(Supplier<Future<ReadResult>> sendProbe) {
+        return client.sendGet(ProviderHttpClient.LIMITS_PATH, limitsTimeout, MAX_LIMITS_BYTES)
+                .transform(limitsReply ->
+                        limitsReply.succeeded() && limitsReply.result().getRetryAfterMs() > 0
+                                ? Future.succeededFuture(classifyReadFailure(limitsReply.result()))
+                                : client.sendWithoutPermit(sendProbe));
+    }
+
+    @Override
+    public Optional<String> findBankAccountId() {
+        return deliveredAccountId;
+    }
+
+    private void deliverRead(Supplier<Future<ReadResult>> startRead, Consumer<ReadResult> onResult) {
+        StatedAccount initialAccount = client.getStatedAccount();
         deliverResult(
-                read.otherwise(error -> new ReadResult.Failed(error.toString())).onSuccess(result -> {
-                    if (result instanceof ReadResult.Failed) {
-                        probe.requestProbe();
-                    }
-                }),
+                startRead.get().otherwise(error -> new ReadResult.Failed(error.toString())),
+                initialAccount,
+                (value, reason) -> value instanceof ReadResult.Page ? new ReadResult.Failed(reason) : value,
                 onResult);
     }
 
-    private <T> void deliverResult(Future<T> result, Consumer<T> onResult) {
-        Future<T> _ = result.onSuccess(value -> loop.execute(() -> onResult.accept(value)));
+    /** If the replies since {@code initialAccount} have named different accounts, {@code withholdReceipts} changes the result. */
+    private <T> void deliverResult(
+            Future<T> result,
+            StatedAccount initialAccount,
+            BiFunction<T, String, T> withholdReceipts,
+            Consumer<T> onResult) {
+        Future<T> _ = result.onSuccess(value -> loop.execute(() -> {
+            StatedAccount account = client.getStatedAccount();
+            deliveredAccountId = Optional.ofNullable(Strings.emptyToNull(account.id()));
+            onResult.accept(
+                    account.changeCount() == initialAccount.changeCount()
+                            ? value
+                            : withholdReceipts.apply(value, "The header Bank-Account-Id changed during the request"));
+        }));
     }
 
     private Future<ReadResult> decodeLogPage(Reply reply) {
@@ -347,7 +401,7 @@ public final class HttpBankProvider implements BankProvider {
     }
 
     private ReadResult classifyReadFailure(Reply reply) {
-        probe.reportAnnouncedOutage(reply);
+
         return reply.status() == STATUS_THROTTLED
                 ? new ReadResult.Throttled(reply.getRetryAfterMs())
                 : new ReadResult.Failed(reply.describeError());

@@ -92,12 +92,8 @@ final class ProviderExchange {
     static final class ReplyTooLargeException extends Exception {
         private static final long serialVersionUID = 1;
 
-        /** False if the status or the start of the body rules out a list of receipts. */
-        final boolean mayBeReceiptList;
-
-        ReplyTooLargeException(int maxReplyBytes, boolean mayBeReceiptList) {
+        ReplyTooLargeException(int maxReplyBytes) {
             super("The reply exceeds maxReplyBytes=" + maxReplyBytes, null, false, false);
-            this.mayBeReceiptList = mayBeReceiptList;
         }
     }
 
@@ -179,8 +175,7 @@ final class ProviderExchange {
                 return;
             }
             if (chunk.length() > maxReplyBytes - content.length()) {
-                body.tryFail(new ReplyTooLargeException(
-                        maxReplyBytes, response.statusCode() == STATUS_OK && mayStartJsonObject(content)));
+                body.tryFail(new ReplyTooLargeException(maxReplyBytes));
             } else {
                 content.appendBuffer(chunk);
             }
@@ -188,14 +183,5 @@ final class ProviderExchange {
         response.exceptionHandler(body::tryFail);
         response.endHandler(_ -> body.tryComplete(content));
         return body.future();
-    }
-
-    private static boolean mayStartJsonObject(Buffer content) {
-        for (int index = 0; index < content.length(); index++) {
-            if (!Character.isWhitespace(content.getByte(index))) {
-                return content.getByte(index) == '{';
-            }
-        }
-        return true;
     }
 }

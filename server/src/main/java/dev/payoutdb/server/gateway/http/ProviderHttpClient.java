@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway.http;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
@@ -30,12 +31,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes each request once, to a connection that is already open. The Vert.x client has no retry, and repeats a request
  * only to follow a redirect, which is disabled. Thread-safe.
  */
 final class ProviderHttpClient {
+    static final String LIMITS_PATH = "/v1/limits";
+
     /** Long, because a late answer settles its payouts, and a timeout leaves them to lookups. */
     private static final long SUBMIT_TIMEOUT_MS = 120_000;
 
@@ -47,6 +51,9 @@ final class ProviderHttpClient {
 
     /** {@code matchesRequest} is false if the reply may be another request's, so that its connection is not reused. */
     record Decoded<T>(T value, boolean matchesRequest) {}
+
+    /** The {@code Bank-Account-Id} of the last reply with status 200, which is null before the first, and how often it has changed. */
+    record StatedAccount(@Nullable String id, long changeCount) {}
 
     @FunctionalInterface
     interface ReplyDecoder<T> {
@@ -64,6 +71,9 @@ final class ProviderHttpClient {
     private final AtomicInteger unwrittenRequestCount = new AtomicInteger();
     /** The submissions whose body awaits a status 100. They stop the pulls, like any other unwritten batch. */
     private final AtomicInteger handshakeCount = new AtomicInteger();
+
+    /** Only the I/O thread writes it. */
+    private volatile StatedAccount statedAccount = new StatedAccount(null, 0);
 
     ProviderHttpClient(BankProviderConfig config, ProviderLimits limits, RequestPacer pacer) {
         String scheme = config.url().getScheme();
@@ -94,7 +104,7 @@ final class ProviderHttpClient {
     }
 
     /** Runs {@code task} on the I/O thread, at once and then every {@code intervalMs}, until {@link #close}. */
-    void schedulePeriodic(long intervalMs, Runnable task) {
+    private void schedulePeriodic(long intervalMs, Runnable task) {
         context.runOnContext(_ -> timerIds.add(vertx.setPeriodic(0, intervalMs, _ -> task.run())));
     }
 
@@ -102,28 +112,16 @@ final class ProviderHttpClient {
         return context.executeBlocking(work, false);
     }
 
-    /** Runs {@code task} if {@code result} is incomplete after {@code delayMs}. */
-    void runIfSlow(Future<?> result, long delayMs, Runnable task) {
-        long timerId = vertx.setTimer(delayMs, _ -> task.run());
-        Future<?> _ = result.onComplete(_ -> vertx.cancelTimer(timerId));
-    }
-
     /** Returns why no connection could be opened, or an empty string. */
     String getConnectFailure() {
         return pool.hasIdleConnection() ? "" : pool.getLastFailure();
     }
 
-    boolean canSendRead() {
-        return pool.hasIdleConnection() && !pacer.isPaused();
-    }
-
     boolean canWriteNow() {
-        return canSendRead() && unwrittenRequestCount.get() < MAX_UNWRITTEN_REQUESTS && handshakeCount.get() == 0;
-    }
-
-    /** Completes when the present pause, such as a {@code Retry-After}, has ended. */
-    Future<Void> waitForPauseEnd() {
-        return waitForConnection(pacer.getRemainingPauseMs(), 0);
+        return pool.hasIdleConnection()
+                && !pacer.isPaused()
+                && unwrittenRequestCount.get() < MAX_UNWRITTEN_REQUESTS
+                && handshakeCount.get() == 0;
     }
 
     /** Sends a request for which the gateway has taken no permit, once the rate limit allows it. */
@@ -222,6 +220,17 @@ final class ProviderHttpClient {
                 .andThen(_ -> timeout.recordDuration(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     }
 
+    StatedAccount getStatedAccount() {
+        return statedAccount;
+    }
+
+    private void recordAccount(Reply reply) {
+        StatedAccount previous = statedAccount;
+        String id = Strings.nullToEmpty(reply.headers().get("Bank-Account-Id"));
+        statedAccount = new StatedAccount(
+                id, previous.changeCount() + (previous.id() == null || id.equals(previous.id()) ? 0 : 1));
+    }
+
     private void recordReply(Reply reply) {
         pool.recordReply();
         limits.updateLimits(reply, 0);
@@ -240,6 +249,11 @@ final class ProviderHttpClient {
             Function<HttpClientRequest, Future<?>> runExchange) {
         Future<Decoded<T>> decoded = exchange.getResult().compose(reply -> {
             recordReply(reply);
+            // A load balancer may answer for the limits.
+            if (reply.status() == ProviderExchange.STATUS_OK
+                    && !options.getURI().endsWith(LIMITS_PATH)) {
+                recordAccount(reply);
+            }
             return decoder.decodeReply(reply);
         });
         if (idle.isEmpty()) {

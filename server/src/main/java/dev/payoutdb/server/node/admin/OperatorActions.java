@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.BankWaivers;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -213,7 +214,9 @@ public final class OperatorActions {
     }
 
     private Supplier<AdminResult.Builder> beginConfirmation(OperatorAction action) {
-        Optional<String> refusal = state.getConfiguration().explainRefusal(action.getConfirmConfiguration());
+        Optional<String> refusal = BankState.concernsBank(action.getConfirmConfiguration())
+                ? BankState.explainRefusal(state, action.getConfirmConfiguration())
+                : state.getConfiguration().explainRefusal(action.getConfirmConfiguration());
         if (refusal.isPresent()) {
             return () -> AdminResults.create(Code.PRECONDITION_FAILED, refusal.get());
         }

@@ -1,6 +1,8 @@
 package dev.payoutdb.server.node.configuration;
 
 import com.google.common.collect.Sets;
+import dev.payoutdb.core.proto.BankAvailability;
+import dev.payoutdb.core.proto.BankIdentity;
 import dev.payoutdb.core.proto.ConfigurationQuery;
 import dev.payoutdb.core.proto.ConfigurationReport;
 import dev.payoutdb.core.proto.LogRecord;
@@ -12,6 +14,7 @@ import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -45,6 +48,8 @@ public final class ConfigurationUpdater {
     private final CommitLog commitLog;
     private final String witnessGroup;
     private final long forcedEpoch;
+    private final BankIdentityUpdater identityUpdater;
+    private final Consumer<BankAvailability> onAvailability;
     private final Map<String, ConfigurationReport> gatewayReports = new TreeMap<>();
     private Runnable onFirstConfiguration = () -> {};
     private @Nullable ShardConfiguration unapplied;
@@ -52,7 +57,15 @@ public final class ConfigurationUpdater {
     private long pollCount;
     private long newestDecidingPoll;
 
-    public ConfigurationUpdater(ShardContext context, Scope scope, CommitLog commitLog, ShardRecord shardRecord) {
+    /** {@code onAvailability} gets the gateways' statements about the provider in force. */
+    public ConfigurationUpdater(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            ShardRecord shardRecord,
+            Consumer<BankAvailability> onAvailability) {
+        this.onAvailability = onAvailability;
+        identityUpdater = new BankIdentityUpdater(context.getState(), commitLog);
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -122,15 +135,34 @@ public final class ConfigurationUpdater {
     }
 
     private void requestReport(String peer, Consumer<ConfigurationReport> onReport, Runnable onTimeout) {
+        String provider = getRecordAtLogEnd().getFieldsOrDefault(AgreedFields.PROVIDER, "");
+        BankIdentity identity = BankState.getIdentity(context.getState(), provider);
         scope.request(
                 peer,
                 context.createMessage()
                         .setConfigurationQuery(ConfigurationQuery.newBuilder()
                                 .setIsLogOrderProven(isLogOrderProven())
-                                .setProvider(getRecordAtLogEnd().getFieldsOrDefault(AgreedFields.PROVIDER, ""))),
+                                .setProvider(provider)
+                                .setBankIdentity(identity)),
                 REPLY_TIMEOUT_MS,
-                reply -> onReport.accept(reply.getConfigurationReport()),
+                reply -> {
+                    receiveBankStatements(identity, reply.getConfigurationReport());
+                    onReport.accept(reply.getConfigurationReport());
+                },
                 onTimeout);
+    }
+
+    private void receiveBankStatements(BankIdentity identity, ConfigurationReport report) {
+        if (unapplied != null
+                || !identity.getProvider().equals(getConfiguration().getProvider())) {
+            return;
+        }
+        if (report.hasBankAvailability()) {
+            onAvailability.accept(report.getBankAvailability());
+        }
+        if (report.hasProposedIdentity()) {
+            identityUpdater.receiveProposal(identity, report.getProposedIdentity());
+        }
     }
 
     private void countVotes(long pollNumber, Collection<ConfigurationReport> witnessReports) {

@@ -18,6 +18,10 @@ public final class BatchSizeLimit {
         return maxPayouts;
     }
 
+    boolean isFailing() {
+        return consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES;
+    }
+
     /** Returns whether a batch may be formed now. While requests fail, one may in each interval. */
     boolean takePermit(long nowMs) {
         if (maxPayouts > 1) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.outbox;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchOutcome;
@@ -11,18 +12,22 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
+import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.runtime.CoalescingTimer;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.outbox.Puller.HeldPull;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -34,7 +39,8 @@ public final class Outbox implements StateListener {
     private static final int MAX_HELD_PULLS = 64;
 
     private final ShardContext context;
-    private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
+    private final BatchSizeLimit sizeLimit;
+    private final OutageGuard outageGuard;
     private final Scope scope;
     private final CommitLog commitLog;
     private final ShardState state;
@@ -44,14 +50,23 @@ public final class Outbox implements StateListener {
     private final Pullers pullers;
     private final RefusalVerifier refusals;
 
-    private final RejectionPolicy rejections = new RejectionPolicy();
+    private final RejectionPolicy rejections;
 
     private boolean draining;
+    private boolean wasPaused;
     private boolean started;
     private boolean wasLastBatchIsolated;
     private final CoalescingTimer scanTimer;
 
-    public Outbox(ShardContext context, Scope scope, CommitLog commitLog, Supplier<String> providerInForce) {
+    public Outbox(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            Supplier<String> providerInForce,
+            OutageGuard outageGuard) {
+        this.outageGuard = outageGuard;
+        sizeLimit = new BatchSizeLimit();
+        rejections = new RejectionPolicy(context.getTopology().getShardCount());
         this.providerInForce = providerInForce;
         this.context = context;
         this.scope = scope;
@@ -60,7 +75,8 @@ public final class Outbox implements StateListener {
         state = context.getState();
         pullers = new Pullers(context, this::recordAcceptance);
         refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections);
-        queue = new SendQueue(state, new RetainedRows(context.environment().loop(), scope, state));
+        queue = new SendQueue(
+                state, new RetainedRows(context.environment().loop(), scope, state), context::getWallClockMs);
     }
 
     RefusalVerifier getRefusals() {
@@ -76,11 +92,14 @@ public final class Outbox implements StateListener {
         scope.repeat(EXPIRY_INTERVAL_MS, this::expirePulls);
     }
 
-    public void start() {
+    /** {@code requestLogCoverage} is as in {@link OutageGuard#start}. */
+    public void start(LongPredicate requestLogCoverage) {
+        outageGuard.start(scope, requestLogCoverage);
         started = true;
+        wasPaused = state.getHeader().getOutboxPaused();
         context.listen(scope, queue);
         context.listen(scope, this);
-        scope.onClose(context.environment().conditions().addSource(refusals::reportConditions)::cancel);
+        scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
     }
 
     /** Stops or resumes new batches, around a switchover. */
@@ -102,6 +121,10 @@ public final class Outbox implements StateListener {
         if (puller == null) {
             return;
         }
+        if (request.getPull().hasBankAvailability()
+                && request.getPull().getProvider().equals(providerInForce.get())) {
+            outageGuard.recordAvailability(request.getPull().getBankAvailability());
+        }
         if (started) {
             refusals.exchangeFalseRefusalVersion(gateway, request.getPull().getFalseRefusalVersion());
         }
@@ -114,14 +137,24 @@ public final class Outbox implements StateListener {
 
     @Override
     public void onApplied() {
+        boolean isPaused = state.getHeader().getOutboxPaused();
+        if (wasPaused && !isPaused) {
+            // An operator may have paid by other means, or corrected the cause of rejections.
+            outageGuard.requireRead();
+            queue.endBackoffs();
+        }
+        wasPaused = isPaused;
         servePulls();
     }
 
     @Override
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+        outageGuard.recordSubmissions(sizeLimit.isFailing());
         if (outcome.getReceiptsCount() > 0) {
             recordAcceptance();
-            rejections.recordAcceptedBatch(outcome.getBatchPosition(), isIsolated(batch.getIdempotencyKeysList()));
+            if (isIsolated(batch.getIdempotencyKeysList())) {
+                rejections.recordAcceptedIsolatedBatch();
+            }
         }
     }
 
@@ -134,9 +167,24 @@ public final class Outbox implements StateListener {
         return !members.isEmpty() && state.getPayoutView(members.getFirst()).hasIsolation();
     }
 
-    /** Counts the refused payouts whose wait for the lag bound is no stall. */
+    /** Counts the refused payouts whose wait is no stall, or has its own condition. */
     public int countDelayedPayouts() {
-        return refusals.countDelayedPayouts();
+        return Ints.saturatedCast(
+                refusals.countDelayedPayouts() + state.getHeader().getRejectedCount());
+    }
+
+    private void reportConditions(Conditions.Sink sink) {
+        refusals.reportConditions(sink);
+        long rejectedCount = state.getHeader().getRejectedCount();
+        if (rejectedCount > 0) {
+            sink.add(
+                    "rejected_payouts",
+                    Severity.CRITICAL,
+                    "shard " + context.shard(),
+                    "The bank has rejected the requests of %d payouts. They stay pending, and are sent again within an hour."
+                            .formatted(rejectedCount),
+                    "Read the bank's errors with 'payoutdb rejected list'. Correct a cause at the bank, such as a lack of funds, and then pause and resume the outbox to send them at once. Cancel and replace a bad payout.");
+        }
     }
 
     /** Lets batches share the commit of the sign-off, which the log has just before them, and that of {@code heldPayouts}. */
@@ -157,7 +205,7 @@ public final class Outbox implements StateListener {
             return;
         }
         // A new provider may have receipts of an earlier system.
-        if (!state.hasReadReceiptLog(providerInForce.get())) {
+        if (!state.hasReadReceiptLog(providerInForce.get()) || !outageGuard.permitsBatch()) {
             return;
         }
         Puller puller = pullers.findNextSender(providerInForce.get());
@@ -193,8 +241,7 @@ public final class Outbox implements StateListener {
             keys = queue.reserveIsolated(limit, rejections::getMaxBatchSize);
             if (!keys.isEmpty()) {
                 wasLastBatchIsolated = true;
-                rejections.recordIsolatedBatch(
-                        context.getMonotonicMs(), context.getTopology().getShardCount());
+                rejections.recordIsolatedBatch(context.getMonotonicMs());
                 return keys;
             }
         }
@@ -241,6 +288,10 @@ public final class Outbox implements StateListener {
                 .setReportedFloorSequence(Pullers.isProbe(request.getPull()) ? computeFloor(puller, false) : 0)
                 .setBacklog(!members.isEmpty()
                         && members.size() >= Math.min(request.getPull().getMaxPayouts(), sizeLimit.getMaxPayouts()));
+        if (!members.isEmpty()) {
+            handover.setBankIdentity(
+                    BankState.getIdentity(state, request.getPull().getProvider()));
+        }
         long bodyBytes = 0;
         for (String key : members) {
             ByteString body = state.getPayoutView(key).getBody();
@@ -276,6 +327,7 @@ public final class Outbox implements StateListener {
     }
 
     private void expirePulls() {
+        queue.releaseDuePayouts();
         long oldestMs = context.getMonotonicMs() - context.getSetting(Setting.PULL_HOLD_MS);
         for (Puller puller : pullers.getAll()) {
             while (!puller.held.isEmpty() && puller.held.getFirst().receivedAtMs() <= oldestMs) {

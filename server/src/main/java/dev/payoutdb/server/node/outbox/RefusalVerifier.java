@@ -22,6 +22,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
@@ -100,6 +101,11 @@ final class RefusalVerifier {
         long dueAtMs;
         int failedRoundCount;
         boolean hasStarted;
+        /** A lookup has verified the refusal, and only an operator's confirmation is missing. */
+        boolean awaitsConfirmation;
+        /** As {@link #awaitsConfirmation}, but it stays set during the lookup that follows the confirmation. */
+        boolean wasVerified;
+
         boolean closed;
 
         Check(long position, StoredBatch stored, long observedAtMs, long lookupDelayMs, long lagBoundMs) {
@@ -185,6 +191,7 @@ final class RefusalVerifier {
         Check check = checks.get(position);
         return check != null
                 && !check.closed
+                && !check.wasVerified
                 && context.getMonotonicMs()
                         >= check.getVisibleAtMs() + Math.max(MIN_OVERDUE_DELAY_MS, check.getWaitMs() / 5);
     }
@@ -196,26 +203,21 @@ final class RefusalVerifier {
 
     void appendRefusal(long position, OutboxBatch batch, Refusal reported) {
         appendedPositions.add(position);
-        Refusal refusal = reported.getConcernsContent() ? recordRejection(position, batch, reported) : reported;
-        BatchOutcome.Builder outcome = BatchOutcome.newBuilder().setBatchPosition(position);
-        if (refusal.getIsolation().getSoleRejectionCount() >= RejectionPolicy.MAX_SOLE_REJECTIONS) {
-            LOG.error(
-                    "The provider keeps rejecting key={}, which is left uncertain for an operator. The log of {} has the error.",
-                    batch.getIdempotencyKeys(0),
-                    batch.getGateway());
-            appendOutcome(outcome.setDisposition(Disposition.CLOSED));
-        } else {
-            appendOutcome(outcome.setDisposition(Disposition.REFUSED).setRefusal(refusal));
-        }
+        appendOutcome(BatchOutcome.newBuilder()
+                .setBatchPosition(position)
+                .setDisposition(Disposition.REFUSED)
+                .setRefusal(reported.getConcernsContent() ? recordRejection(batch, reported) : reported));
     }
 
-    private Refusal recordRejection(long position, OutboxBatch batch, Refusal refusal) {
+    private Refusal recordRejection(OutboxBatch batch, Refusal refusal) {
         StoredPayoutOrBuilder first = state.getPayoutView(batch.getIdempotencyKeys(0));
         if (!first.hasIsolation() && areRefusalsTrusted()) {
             // Otherwise a rejected pay run would pass a reduced limit one payout at a time.
             sizeLimit.recordRequest(true);
         }
-        return rejections.recordRejection(position, batch.getIdempotencyKeysCount(), refusal, first.getIsolation());
+        return refusal.toBuilder()
+                .setIsolation(rejections.recordRejection(batch.getIdempotencyKeysCount(), refusal))
+                .build();
     }
 
     /**
@@ -231,7 +233,8 @@ final class RefusalVerifier {
     int countDelayedPayouts() {
         long nowMs = context.getMonotonicMs();
         return countPayouts(checks.values().stream()
-                .filter(check -> !check.stored.getOverdue()
+                .filter(check -> !check.stored.getRefusal().getConcernsContent()
+                        && !check.stored.getOverdue()
                         && !isOverdue(check.position)
                         && nowMs - MAX_WAITS_WITHOUT_ACCEPTANCE * check.getWaitMs() < refusedSinceMs)
                 .toList());
@@ -297,6 +300,14 @@ final class RefusalVerifier {
                     "Have the bank correct that, or correct provider.not_processed_statuses. Then set refusal_trust_version to %d in the topology files."
                             .formatted(getFalseRefusalVersion() + 1));
         }
+        if (checks.values().stream().anyMatch(check -> check.awaitsConfirmation && !check.closed)) {
+            sink.add(
+                    "refusals_unconfirmed",
+                    Severity.CRITICAL,
+                    "shard " + context.shard(),
+                    "Payouts that the bank has refused are not sent again, because the restore may have lost the finding that the bank processes refused requests.",
+                    "Check that the monitoring has no bank_processed_refused_request from before the restore, or that its cause is corrected. Then run: payoutdb configuration confirm refusals=trusted --all");
+        }
         long nowMs = context.getMonotonicMs();
         List<Check> waiting = checks.values().stream()
                 .filter(check -> !check.closed && nowMs < check.getReportedEndMs())
@@ -341,6 +352,11 @@ final class RefusalVerifier {
         }
         Map<String, List<Check>> dueChecksByProvider = new TreeMap<>();
         for (Check check : checks.values()) {
+            if (check.awaitsConfirmation && !BankState.awaitsRefusalsConfirmation(state)) {
+                // A request that the bank has held for longer than its lag bound may have appeared since.
+                check.awaitsConfirmation = false;
+                check.dueAtMs = nowMs;
+            }
             if (check.closed || (areRefusalsTrusted() && nowMs < check.dueAtMs)) {
                 continue;
             }
@@ -425,7 +441,8 @@ final class RefusalVerifier {
                     .setLookup(KeyList.newBuilder()
                             .addAllIdempotencyKeys(parts.next())
                             .setMergeable(true))
-                    .addAllProviders(state.getConfiguration().listSameBank(provider));
+                    .addAllProviders(state.getConfiguration().listSameBank(provider))
+                    .setBankIdentity(BankState.getIdentity(state, provider));
             scope.request(
                     gateway,
                     context.createMessage().setReceiptRead(read),
@@ -470,10 +487,14 @@ final class RefusalVerifier {
             check.reportedLagBoundMs = boundMs;
             if (startedAtMs < check.getVisibleAtMs()) {
                 check.dueAtMs = check.getVisibleAtMs();
-            } else if (foundKeys.containsAll(check.controlKeys)) {
-                closeBatch(check);
-            } else {
+            } else if (!foundKeys.containsAll(check.controlKeys)) {
                 retryCheck(check, true);
+            } else if (BankState.awaitsRefusalsConfirmation(state)) {
+                check.awaitsConfirmation = true;
+                check.wasVerified = true;
+                check.dueAtMs = context.getMonotonicMs() + SLOW_RETRY_DELAY_MS;
+            } else {
+                closeBatch(check);
             }
         }
 

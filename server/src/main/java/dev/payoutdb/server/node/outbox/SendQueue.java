@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -34,6 +35,8 @@ final class SendQueue implements StateListener {
     private final Deque<IndexEntry> fresh = new ArrayDeque<>();
 
     private final IsolationQueue isolated = new IsolationQueue();
+    private final BackoffQueue backoffs = new BackoffQueue();
+    private final LongSupplier wallClockMs;
     private final Deque<UnappliedPayout> unapplied = new ArrayDeque<>();
 
     /** The members of batches that are appended and not yet applied. */
@@ -50,7 +53,8 @@ final class SendQueue implements StateListener {
     /** The last commit position of {@link #fresh} that was read ahead. */
     private long freshReadPosition;
 
-    SendQueue(ShardState state, RetainedRows rows) {
+    SendQueue(ShardState state, RetainedRows rows, LongSupplier wallClockMs) {
+        this.wallClockMs = wallClockMs;
         this.state = state;
         this.rows = rows;
     }
@@ -61,7 +65,7 @@ final class SendQueue implements StateListener {
             return;
         }
         if (payout.hasIsolation()) {
-            isolated.addPayout(payout);
+            addIsolated(payout);
             return;
         }
         if (payout.getCommitPosition() != position) {
@@ -72,6 +76,26 @@ final class SendQueue implements StateListener {
         if (fresh.size() > MAX_FRESH_ENTRIES) {
             addToBacklog(fresh.removeFirst().position());
         }
+    }
+
+    private void addIsolated(StoredPayoutOrBuilder payout) {
+        if (!backoffs.holdPayout(payout, wallClockMs.getAsLong())) {
+            isolated.addPayout(payout);
+        }
+    }
+
+    /** Makes the rejected payouts whose backoff has ended available to {@link #reserveIsolated}. */
+    void releaseDuePayouts() {
+        long nowMs = wallClockMs.getAsLong();
+        backoffs.takeRescanPosition(nowMs).ifPresent(this::addToBacklog);
+        backoffs.takeDueKeys(nowMs).stream()
+                .map(state::getPayoutView)
+                .filter(PayoutRules::isSendable)
+                .forEach(this::addIsolated);
+    }
+
+    void endBackoffs() {
+        backoffs.endBackoffs(wallClockMs.getAsLong());
     }
 
     private void addToBacklog(long commitPosition) {
@@ -128,6 +152,11 @@ final class SendQueue implements StateListener {
         for (int count = 0; count < MAX_SCANNED_ENTRIES && !candidates.isEmpty() && !isBatchFull(); count++) {
             StoredPayoutOrBuilder payout =
                     state.getPayoutView(candidates.first().idempotencyKey());
+            if (candidates.first().refusalCount() != payout.getRefusalCount()) {
+                // The entry is from before the payout's last attempt.
+                candidates.removeFirst();
+                continue;
+            }
             maxSize = Math.min(maxSize, getMaxBatchSize.applyAsInt(payout.getIsolation()));
             if (keys.size() >= maxSize) {
                 break;
@@ -190,7 +219,7 @@ final class SendQueue implements StateListener {
     private void reserveIfSendable(List<String> keys, String key) {
         StoredPayoutOrBuilder payout = state.getPayoutView(key);
         if (payout.hasIsolation() && PayoutRules.isSendable(payout)) {
-            isolated.addPayout(payout);
+            addIsolated(payout);
         } else {
             reservePayout(keys, key, payout);
         }

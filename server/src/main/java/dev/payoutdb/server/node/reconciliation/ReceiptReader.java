@@ -13,6 +13,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.protocol.AdaptiveTimeout;
 import dev.payoutdb.server.protocol.ReceiptPages;
@@ -141,6 +142,7 @@ final class ReceiptReader {
             Consumer<Boolean> onFinished) {
         ReceiptRead addressedRead = read.toBuilder()
                 .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
+                .setBankIdentity(BankState.getIdentity(context.getState(), provider))
                 .build();
         Transfer transfer = new Transfer(this::selectGateway, onPageEnd);
         transfer.processPages(onPage, onFinished);

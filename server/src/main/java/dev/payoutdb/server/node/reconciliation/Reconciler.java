@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.MissingRecord;
+import dev.payoutdb.core.proto.ReceiptNotice;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
@@ -142,6 +143,14 @@ public final class Reconciler implements StateListener {
                 && !reportedFollowers.containsAll(context.getPeerNodes())
                 && context.getMonotonicMs() - recovery.getStartTimeMs(Phase.FENCING)
                         < Recovery.ASSUMPTION_REPORT_TIMEOUT_MS;
+    }
+
+    /** Returns whether the state has what the log of the bank in force showed at the monotonic {@code untilMs}, and otherwise schedules a scan. */
+    public boolean requestLogCoverage(long untilMs) {
+        return logFollower.requestCoverage(ReceiptNotice.newBuilder()
+                .setCoverageProvider(state.getConfiguration().getProvider())
+                .setCoverageAgeMs(context.getMonotonicMs() - untilMs)
+                .build());
     }
 
     public void receiveNotice(String peer, Envelope request) {

@@ -173,6 +173,7 @@ final class Routes {
                 "/v1/payouts",
                 OPERATOR_READ,
                 endpoints::listPayouts,
+                "rejected",
                 "pay_run_id",
                 "owed",
                 "conflict",

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state.payout;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
+import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
@@ -19,6 +20,7 @@ public record PayoutSummary(
         boolean isAwaitingReceipt,
         boolean isOpenUnresolved,
         boolean hasLateReceipt,
+        boolean isRejected,
         boolean hasOpenConflict,
         boolean isOwed,
         boolean needsReplacement,
@@ -30,6 +32,7 @@ public record PayoutSummary(
             GapStatus.GAP_STATUS_UNSPECIFIED,
             0,
             0,
+            false,
             false,
             false,
             false,
@@ -51,6 +54,7 @@ public record PayoutSummary(
                 PayoutRules.isAwaitingReceipt(payout),
                 payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy() && !payout.hasCancelledBy(),
                 payout.getLateReceipt(),
+                Rejections.isRejected(payout),
                 payout.getConflictOpen(),
                 wage.isOwed(),
                 wage.needsReplacement(),

@@ -202,6 +202,7 @@ public final class TableRows implements ShardRows {
                 + after.computeChange(before, summary -> summary.state() == PayoutState.UNCERTAIN));
         header.setUnresolvedCount(
                 header.getUnresolvedCount() + after.computeChange(before, PayoutSummary::isOpenUnresolved));
+        header.setRejectedCount(header.getRejectedCount() + after.computeChange(before, PayoutSummary::isRejected));
         header.setLateReceiptCount(
                 header.getLateReceiptCount() + after.computeChange(before, PayoutSummary::hasLateReceipt));
     }

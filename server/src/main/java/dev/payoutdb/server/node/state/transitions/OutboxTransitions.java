@@ -2,11 +2,14 @@ package dev.payoutdb.server.node.state.transitions;
 
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.SendStatus;
+import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Refusal;
+import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ReplacementRules;
@@ -15,6 +18,8 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Applies the records that move a payout toward the bank: batches and their outcomes. */
 final class OutboxTransitions {
@@ -81,7 +86,11 @@ final class OutboxTransitions {
             case OVERDUE ->
                 rows.updateBatch(batchPosition, batch -> batch.setOverdue(true))
                         .forEach(key -> markUncertain(key, stamp));
-            case REFUSED -> rows.updateBatch(batchPosition, batch -> batch.setRefusal(outcome.getRefusal()));
+            case REFUSED ->
+                addRejection(
+                        rows.updateBatch(batchPosition, batch -> batch.setRefusal(outcome.getRefusal())),
+                        outcome.getRefusal(),
+                        stamp);
             case PROVEN_UNSENT ->
                 outcome.getUnsentKeysList().forEach(key -> {
                     releaseMember(key, batchPosition, stamp);
@@ -92,17 +101,41 @@ final class OutboxTransitions {
         }
     }
 
+    private void addRejection(List<String> members, Refusal refusal, RecordStamp stamp) {
+        boolean wasAlone = members.size() == 1 && !refusal.getSharesRequest();
+        updateRejections(
+                members,
+                refusal,
+                stamp,
+                rejection -> Rejections.addRejection(rejection, refusal.getError(), wasAlone, stamp.timestampMs()));
+    }
+
+    private void updateRejections(
+            List<String> members, Refusal refusal, RecordStamp stamp, UnaryOperator<Rejection> change) {
+        if (refusal.getError().isEmpty()) {
+            return;
+        }
+        for (String key : members) {
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
+            if (payout.getReceiptId().isEmpty()) {
+                updater.update(payout, stamp, row -> row.setRejection(change.apply(row.getRejection())));
+            }
+        }
+    }
+
     private void countRefusal(long batchPosition, RecordStamp stamp) {
         StoredBatch batch = state.getOpenBatches().get(batchPosition);
         if (batch != null && batch.hasRefusal()) {
+            updateRejections(
+                    batch.getBatch().getIdempotencyKeysList(),
+                    batch.getRefusal(),
+                    stamp,
+                    rejection -> Rejections.markVerified(rejection, stamp.timestampMs()));
             for (String key : batch.getBatch().getIdempotencyKeysList()) {
                 rows.updatePayoutWithoutVersion(state.getPayoutView(key), stamp, row -> {
                     row.setRefusalCount(row.getRefusalCount() + 1);
                     if (batch.getRefusal().hasIsolation()) {
-                        long position =
-                                row.hasIsolation() ? row.getIsolation().getFirstReturnPosition() : stamp.position();
-                        row.setIsolation(
-                                batch.getRefusal().getIsolation().toBuilder().setFirstReturnPosition(position));
+                        row.setIsolation(batch.getRefusal().getIsolation());
                     }
                 });
             }

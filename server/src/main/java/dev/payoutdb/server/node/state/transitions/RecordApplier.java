@@ -10,6 +10,7 @@ import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ClaimFence;
+import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
@@ -18,6 +19,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredQuarantine;
+import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.Quarantines;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -137,6 +139,8 @@ public final class RecordApplier {
                 header.setConfiguration(
                         state.getConfiguration().applyChange(record.getConfiguration(), stamp.position()));
             case SALVAGE -> salvage.applySalvage(record.getSalvage(), stamp);
+            case BANK_UPDATE ->
+                rows.getHeader().setBank(BankState.applyUpdate(rows.getHeader().getBank(), record.getBankUpdate()));
             case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
             case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
             case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
@@ -226,11 +230,18 @@ public final class RecordApplier {
                 state.getUnexplainedReceipts().acceptThrough(action.getAcceptReceiptsThroughSequence());
             case DECLARE_OTHER_SYSTEMS ->
                 state.getUnexplainedReceipts().setOtherSystems(action.getDeclareOtherSystems());
-            case CONFIRM_CONFIGURATION ->
-                rows.getHeader()
-                        .setConfiguration(state.getConfiguration().applyConfirmation(action.getConfirmConfiguration()));
+            case CONFIRM_CONFIGURATION -> applyConfirmation(action.getConfirmConfiguration(), stamp);
             case ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
+        }
+    }
+
+    private void applyConfirmation(ConfigurationConfirmation confirmation, RecordStamp stamp) {
+        StateHeader.Builder header = rows.getHeader();
+        if (BankState.concernsBank(confirmation)) {
+            header.setBank(BankState.applyConfirmation(header.getBank(), confirmation, stamp.position()));
+        } else {
+            header.setConfiguration(state.getConfiguration().applyConfirmation(confirmation));
         }
     }
 

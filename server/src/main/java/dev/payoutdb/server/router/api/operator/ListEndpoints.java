@@ -86,7 +86,9 @@ public final class ListEndpoints {
         if (filter.hasCreatedSinceMs() && filter.getCreatedSinceMs() > ListingPlan.getCreatedBeforeMs(filter.build())) {
             throw Problem.createInvalidField("created_since", "must not be later than created_before");
         }
-        return filter.setOwed(query.getBoolean("owed")).setConflict(query.getBoolean("conflict"));
+        return filter.setOwed(query.getBoolean("owed"))
+                .setConflict(query.getBoolean("conflict"))
+                .setRejected(query.getBoolean("rejected"));
     }
 
     private static void writeAction(JsonGenerator json, ShardAction shardAction) throws IOException {
@@ -185,6 +187,7 @@ public final class ListEndpoints {
                     + (filter.getSalvaged() ? " salvaged" : "")
                     + (filter.getOwed() ? " owed" : "")
                     + (filter.getConflict() ? " conflict" : "")
+                    + (filter.getRejected() ? " rejected" : "")
                     + (filter.hasCreatedSinceMs() ? " since " + filter.getCreatedSinceMs() : "")
                     + (filter.hasCreatedBeforeMs() ? " before " + filter.getCreatedBeforeMs() : "")
                     + (filter.getPayRunId().isEmpty() ? "" : " of " + filter.getPayRunId());

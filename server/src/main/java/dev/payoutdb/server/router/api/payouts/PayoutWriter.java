@@ -8,6 +8,7 @@ import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
+import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.Destination;
@@ -16,6 +17,7 @@ import dev.payoutdb.core.proto.PayoutAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -204,6 +206,9 @@ public final class PayoutWriter {
 
     private static void writeBankResult(JsonGenerator json, StoredPayout payout) throws IOException {
         writeStringIfPresent(json, "decline_code", payout.getDeclineCode());
+        if (payout.hasRejection() && payout.getReceiptId().isEmpty()) {
+            writeRejection(json, payout);
+        }
         if (payout.hasBankReturn()) {
             json.writeObjectFieldStart("return");
             json.writeStringField("receipt_id", payout.getBankReturn().getReceiptId());
@@ -221,6 +226,19 @@ public final class PayoutWriter {
             JsonValues.writeArray(
                     json, "conflicting_receipts", payout.getConflictingReceiptsList(), PayoutWriter::writeConflict);
         }
+    }
+
+    private static void writeRejection(JsonGenerator json, StoredPayout payout) throws IOException {
+        Rejection rejection = payout.getRejection();
+        json.writeObjectFieldStart("rejection");
+        json.writeStringField("error", rejection.getError());
+        json.writeNumberField("count", rejection.getCount());
+        json.writeBooleanField("alone", rejection.getAlone());
+        JsonValues.writeTime(json, "first_rejected_at", rejection.getFirstRejectedAtMs());
+        if (Rejections.isRejected(payout) && rejection.getVerifiedAtMs() != 0) {
+            JsonValues.writeTime(json, "next_attempt_at", Rejections.getNextAttemptAtMs(rejection));
+        }
+        json.writeEndObject();
     }
 
     private static void writeConflict(JsonGenerator json, ConflictingReceipt conflict) throws IOException {

@@ -1,0 +1,153 @@
+package dev.payoutdb.server.gateway;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.Receipt;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** An adapter as the rest of the gateway sees it: ready only while its bank is proven, and without the replies of any other server. */
+final class ProvenBankProvider implements BankProvider {
+    /** Identifies the content of a page of the log. */
+    private record PageDigest(String cursor, String nextCursor, int receiptCount, int receiptsHash) {}
+
+    private final BankProvider adapter;
+    private final BankProof proof;
+
+    /** An idle cluster reads the same last page again and again, which needs no further proof. */
+    private Optional<PageDigest> lastProvenPage = Optional.empty();
+
+    ProvenBankProvider(BankProvider adapter, BankProof proof) {
+        this.adapter = adapter;
+        this.proof = proof;
+    }
+
+    @Override
+    public Limits getLimits() {
+        return adapter.getLimits();
+    }
+
+    @Override
+    public OptionalLong findReceiptLagBoundMs() {
+        return adapter.findReceiptLagBoundMs();
+    }
+
+    @Override
+    public boolean isReady() {
+        return proof.getFailure().isEmpty() && adapter.isReady();
+    }
+
+    @Override
+    public String getUnreadyReason() {
+        return adapter.isReady() ? proof.getFailure() : adapter.getUnreadyReason();
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, Consumer<SubmitResult> onResult) {
+        submit(bodies, deadlineNanos, WriteGate.OPEN, onResult);
+    }
+
+    @Override
+    public void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
+        proof.recordSubmission();
+        adapter.submit(bodies, deadlineNanos, gate, result -> onResult.accept(checkSubmission(result, bodies.size())));
+    }
+
+    private SubmitResult checkSubmission(SubmitResult result, int payoutCount) {
+        proof.recordSubmission();
+        if (result instanceof SubmitResult.Answered(List<Receipt> receipts)) {
+            Optional<String> mismatch = proof.checkAccountId();
+            if (mismatch.isPresent()) {
+                return new SubmitResult.Unknown(mismatch.get());
+            }
+            if (receipts.size() == payoutCount) {
+                proof.offerAnchors(receipts);
+            } else {
+                proof.requireNewProof();
+            }
+        } else if (result instanceof SubmitResult.Unknown
+                || (result instanceof SubmitResult.Rejected rejected && !rejected.mayConcernOnePayout())) {
+            proof.requireNewProof();
+        }
+        return result;
+    }
+
+    /** The lookup and its proof run at the same time, because a promotion may wait for the result. */
+    @Override
+    public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
+        ProvenRead read = new ProvenRead(onResult);
+        adapter.lookUpReceipts(idempotencyKeys, result -> read.setResult(checkRead(result)));
+        proof.awaitNextProof(read::setProofFailure);
+    }
+
+    @Override
+    public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
+        adapter.readReceiptLog(cursor, unchecked -> {
+            ReadResult result = checkRead(unchecked);
+            Optional<PageDigest> digest = result instanceof ReadResult.Page page
+                    ? Optional.of(new PageDigest(
+                            cursor,
+                            page.nextCursor(),
+                            page.receipts().size(),
+                            page.receipts().stream()
+                                    .mapToInt(receipt -> receipt.getReceiptId().hashCode())
+                                    .sum()))
+                    : Optional.empty();
+            if (digest.isPresent()
+                    ? digest.equals(lastProvenPage)
+                    : !result.equals(ReadResult.Failed.CURSOR_REJECTED)) {
+                onResult.accept(result);
+                return;
+            }
+            proof.awaitNextProof(failure -> {
+                if (failure.isEmpty() && result instanceof ReadResult.Page page) {
+                    lastProvenPage = digest;
+                    proof.offerAnchors(page.nextCursor().isEmpty() ? page.receipts() : List.of());
+                }
+                onResult.accept(failure.<ReadResult>map(ReadResult.Failed::new).orElse(result));
+            });
+        });
+    }
+
+    private ReadResult checkRead(ReadResult result) {
+        if (result instanceof ReadResult.Failed && !result.equals(ReadResult.Failed.CURSOR_REJECTED)) {
+            proof.requireNewProof();
+        }
+        return result instanceof ReadResult.Page
+                ? proof.checkAccountId().<ReadResult>map(ReadResult.Failed::new).orElse(result)
+                : result;
+    }
+
+    /** Delivers a page once its proof has passed, and anything else at once. */
+    private static final class ProvenRead {
+        private final Consumer<ReadResult> onResult;
+        private Optional<ReadResult> result = Optional.empty();
+        private Optional<String> proofFailure = Optional.empty();
+        private boolean hasProofEnded;
+        private boolean isDelivered;
+
+        ProvenRead(Consumer<ReadResult> onResult) {
+            this.onResult = onResult;
+        }
+
+        void setResult(ReadResult newResult) {
+            result = Optional.of(newResult);
+            deliverIfComplete();
+        }
+
+        void setProofFailure(Optional<String> failure) {
+            proofFailure = failure;
+            hasProofEnded = true;
+            deliverIfComplete();
+        }
+
+        private void deliverIfComplete() {
+            if (!isDelivered && result.isPresent() && (hasProofEnded || !(result.get() instanceof ReadResult.Page))) {
+                isDelivered = true;
+                onResult.accept(
+                        proofFailure.<ReadResult>map(ReadResult.Failed::new).orElse(result.get()));
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.payoutdb.server.node.outbox;
+
+/**
+ * Joins the gateways' periods of availability. A time that none of them covers is an outage, in which someone may have delivered
+ * pending payouts by other means. So a gateway that has restarted, or has not noticed anything, need not report an outage. All times
+ * are monotonic. See journal/bank-outages.md.
+ */
+public final class BankOutages {
+    static final long NEVER_MS = Long.MIN_VALUE / 2;
+
+    /** A shorter period does not end an outage. It may be a restarted gateway whose statements are delayed, before the others state more. */
+    private static final long MIN_PERIOD_MS = 1_000;
+
+    /** {@code minOutageMs} is the shortest outage whose read waits for the whole {@code lagBoundMs}. */
+    public record Bounds(long minOutageMs, long lagBoundMs) {
+        long computeWaitMs(long outageMs) {
+            return outageMs >= minOutageMs ? lagBoundMs : Math.min(lagBoundMs, minOutageMs);
+        }
+    }
+
+    /** The end of the previous period of availability. */
+    private long previousUntilMs;
+
+    private long availableSinceMs;
+    private long availableUntilMs;
+
+    /** No gateway's statement counts for an earlier time, because an outage is established until then. */
+    private long minSinceMs = NEVER_MS;
+
+    /** The first statement of unavailability since {@link #availableUntilMs}. */
+    private long unavailableSinceMs = Long.MAX_VALUE;
+
+    private long earlierReadAfterMs = NEVER_MS;
+
+    /** Starts with a bank that was available until {@code availableUntilMs}, and needs no read for that time. */
+    public BankOutages(long availableUntilMs) {
+        this.availableUntilMs = availableUntilMs;
+        previousUntilMs = availableUntilMs;
+        availableSinceMs = availableUntilMs;
+    }
+
+    long getAvailableUntilMs() {
+        return availableUntilMs;
+    }
+
+    /** Records that a gateway has been able to send for the last {@code durationMs}. */
+    public void recordAvailability(long nowMs, long durationMs, Bounds bounds) {
+        long sinceMs = Math.max(nowMs - durationMs, minSinceMs);
+        if (sinceMs > availableUntilMs) {
+            if (availableSinceMs <= previousUntilMs || availableUntilMs - availableSinceMs >= MIN_PERIOD_MS) {
+                earlierReadAfterMs = getReadAfterMs(bounds);
+                previousUntilMs = availableUntilMs;
+            }
+            availableSinceMs = sinceMs;
+        } else {
+            availableSinceMs = Math.min(availableSinceMs, sinceMs);
+        }
+        availableUntilMs = nowMs;
+        unavailableSinceMs = Long.MAX_VALUE;
+    }
+
+    /** Records that a gateway cannot send. If none can for long, one that was cut off meanwhile cannot deny the outage. */
+    public void recordUnavailability(long nowMs, Bounds bounds) {
+        unavailableSinceMs = Math.min(unavailableSinceMs, nowMs);
+        if (nowMs - unavailableSinceMs >= bounds.minOutageMs()) {
+            establishOutage(nowMs);
+        }
+    }
+
+    /** Records that the outage since the last availability has lasted until {@code nowMs}, whatever a gateway states later. */
+    public void establishOutage(long nowMs) {
+        minSinceMs = nowMs;
+    }
+
+    public boolean isOutageEstablished() {
+        return minSinceMs > availableUntilMs;
+    }
+
+    void requireReadAfter(long timeMs) {
+        earlierReadAfterMs = Math.max(earlierReadAfterMs, timeMs);
+    }
+
+    /** Returns the earliest start of a read of the bank's log that shows every payment from the outages that have ended. */
+    public long getReadAfterMs(Bounds bounds) {
+        long outageMs = availableSinceMs - previousUntilMs;
+        return Math.max(
+                earlierReadAfterMs, outageMs > 0 ? availableSinceMs + bounds.computeWaitMs(outageMs) : NEVER_MS);
+    }
+}

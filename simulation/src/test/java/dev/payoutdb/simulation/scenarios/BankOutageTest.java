@@ -1,0 +1,236 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator delivers pending payouts by other means. The bank fails a test at a key's second arrival. */
+class BankOutageTest extends Scenario {
+    private static final long SEED = 2;
+    private static final long LAG_BOUND_MS = 20_000;
+    private static final long OUTAGE_MS = 10_000;
+
+    private List<PayoutRequest> requests;
+
+    /** No periodic read finds the manual payments in time. */
+    private void startWithRareReads(long seed, long lagBoundMs) {
+        start(
+                seed,
+                new ClusterConfig()
+                        .set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs)
+                        .set(Setting.RECEIPT_LOG_INTERVAL_MS, 100_000));
+        awaitState(writePayout(), PayoutState.PAID);
+    }
+
+    private void writeRequests() {
+        requests = Stream.generate(this::createRequest).limit(5).toList();
+        requests.forEach(request -> write(createSession(), request));
+    }
+
+    private void runOutage(long durationMs) {
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        writeRequests();
+        cluster.runFor(durationMs - 1_000);
+    }
+
+    private void payManually(long lagMs) {
+        for (PayoutRequest request : requests) {
+            bank.addForeignReceipt(request);
+            bank.hideReceipts(request.getIdempotencyKey(), lagMs);
+        }
+    }
+
+    private void assertPaidByTheManualReceipts() {
+        cluster.runFor(LAG_BOUND_MS);
+        requests.forEach(request -> awaitState(request.getIdempotencyKey(), PayoutState.PAID));
+        awaitState(writePayout(), PayoutState.PAID);
+        assertThat(requests)
+                .allMatch(request ->
+                        getModel().findPayout(request.getIdempotencyKey()).getLastBatch() == null);
+    }
+
+    private void restartGateways() {
+        cluster.getMachines(ProcessKind.GATEWAY).forEach(Scenario::restart);
+    }
+
+    @SeededTest
+    void waitsForTheLagBoundAfterAnOutage(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        runOutage(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+
+        cluster.runFor(3_000);
+        assertThat(firstPrimary.listConditionCodes()).contains("receipt_log_unread");
+        assertPaidByTheManualReceipts();
+        assertThat(firstPrimary.listConditionCodes()).doesNotContain("receipt_log_unread");
+    }
+
+    @SeededTest
+    void readsTheLogAfterAShortOutageWithoutWaitingForALongLagBound(long seed) {
+        startWithRareReads(seed, 300_000);
+        runOutage(2_000);
+        payManually(4_000);
+        String key = writePayout();
+
+        setBankConnected(true);
+
+        cluster.runUntil("the other payout is sent", 8_000, () -> bank.findReceipt(key) != null);
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsAlthoughEveryGatewayStartsAfterTheOutage(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        cluster.getMachines(ProcessKind.GATEWAY).forEach(gateway -> gateway.stopInOrder(() -> {}));
+        runOutage(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+        cluster.healAll();
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsAlthoughACutOffGatewayHasNotNoticedTheOutage(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        PacketFilter cut = isolate(getMachine("gateway-central"));
+        bank.setConnected("gateway-east", false);
+        bank.setConnected("gateway-west", false);
+        cluster.runFor(2_000);
+        writeRequests();
+        cluster.runFor(OUTAGE_MS);
+        awaitPromotionAfter(firstPrimary::crash);
+        payManually(LAG_BOUND_MS);
+
+        cut.remove();
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsAfterAFailoverAtTheEndOfTheOutage(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        runOutage(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+        setBankConnected(true);
+        cluster.runFor(3_000);
+
+        awaitPromotionAfter(firstPrimary::crash);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsAfterAnOutageThatBeganAndEndedWithoutAPrimary(long seed) {
+        start(
+                seed,
+                new ClusterConfig()
+                        .set(Setting.RECEIPT_LAG_BOUND_MS, LAG_BOUND_MS)
+                        .set(Setting.FAILURE_TIMEOUT_MS, 2 * OUTAGE_MS));
+        setBankConnected(false);
+        cluster.runFor(500);
+        writeRequests();
+        firstPrimary.crashSilently();
+        cluster.runFor(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+
+        awaitPromotionAfter(() -> setBankConnected(true));
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsAgainAfterASecondOutage(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        runOutage(OUTAGE_MS);
+        setBankConnected(true);
+        cluster.runFor(LAG_BOUND_MS / 4);
+        setBankConnected(false);
+        cluster.runFor(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+        restartGateways();
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void readsTheLogAfterAPause(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        writeRequests();
+        payManually(0);
+
+        operator.setOutboxPaused(0, false);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @Test
+    void waitsOnceASubmissionEndsAnOutageThatNoProbeShows() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setFaults(BankFaults.createLostRequests());
+        writePayouts(10);
+        cluster.runFor(5_000);
+        writePayouts(60);
+        writeRequests();
+        writePayouts(1);
+        cluster.runFor(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+
+        bank.clearFaults();
+
+        cluster.runFor(LAG_BOUND_MS);
+        assertPaidByTheManualReceipts();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_150, 10_000})
+    void sendsAtOnceAfterAFailoverWithAHealthyBank(long failureTimeoutMs) {
+        start(
+                SEED,
+                new ClusterConfig()
+                        .set(Setting.RECEIPT_LAG_BOUND_MS, 300_000)
+                        .set(Setting.FAILURE_TIMEOUT_MS, failureTimeoutMs));
+        awaitState(writePayout(), PayoutState.PAID);
+        awaitPromotionAfter(() -> {
+            firstPrimary.crashSilently();
+            restart(getMachine("gateway-central"));
+        });
+
+        String key = writePayout();
+
+        cluster.runUntil("the payout is sent", 1_000, () -> bank.findReceipt(key) != null);
+    }
+
+    @SeededTest
+    void keepsSendingWhileTheGatewaysRestartInTurn(long seed) {
+        startWithRareReads(seed, 300_000);
+        for (Machine gateway : cluster.getMachines(ProcessKind.GATEWAY)) {
+            gateway.stopInOrder(gateway::start);
+            cluster.runFor(2_000);
+
+            String key = writePayout();
+
+            cluster.runUntil("the payout is sent", 1_500, () -> bank.findReceipt(key) != null);
+        }
+    }
+}
