@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import java.io.UncheckedIOException;
@@ -128,7 +127,7 @@ class JournalCrashTest {
             log.setMetadata(metadata);
             return new ShardModel(model.base(), chunks, model.committedPosition(), metadata);
         } else if (choice < 15) {
-            LogPoint base = Protos.createPoint(random.nextInt(5), random.nextInt(50));
+            LogPoint base = ShardModel.createEpoch(random.nextInt(5)).createPoint(random.nextInt(50));
             log.reset(base);
             return new ShardModel(base, List.of(), 0, model.metadata());
         } else if (choice < 19 && chunkCount < chunks.size()) {

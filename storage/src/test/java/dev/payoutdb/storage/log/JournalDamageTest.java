@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -34,7 +35,7 @@ class JournalDamageTest {
     private JournalLogStore store;
     private int segmentBytes;
     private boolean sparse;
-    private long lastEpoch;
+    private int lastEpochId;
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("journal.seeds", 300));
@@ -212,8 +213,7 @@ class JournalDamageTest {
         }
         long committedPosition = log.getCommittedPosition();
         if (committedPosition > log.getBase().getPosition()) {
-            assertThat(committedPoints)
-                    .contains(Protos.createPoint(log.getEpochAt(committedPosition), committedPosition));
+            assertThat(committedPoints).contains(log.getPointAt(committedPosition));
         }
         // A lost trim leaves older chunks before newer ones, so the chunks are followed backward through all states.
         List<LogChunk> chunks = new ArrayList<>();
@@ -311,7 +311,7 @@ class JournalDamageTest {
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             store.getLog(shard).setMetadata(ByteString.copyFromUtf8("initial"));
             histories.add(new ArrayList<>(List.of(ShardModel.readFrom(store.getLog(shard)))));
-            appendChunk(shard, ++lastEpoch);
+            appendChunk(shard, startEpoch(shard));
         }
         for (int remainingCount = random.nextInt(20, 200); remainingCount > 0; remainingCount--) {
             changeShard(random.nextInt(20) == 0 ? 0 : random.nextInt(1, SHARD_COUNT));
@@ -333,21 +333,26 @@ class JournalDamageTest {
             log.trimThrough(boundary);
         } else if (choice < 6 && boundary >= model.committedPosition()) {
             log.truncateAfter(boundary);
-            appendChunk(shard, ++lastEpoch);
+            appendChunk(shard, startEpoch(shard));
         } else if (choice < 10) {
             log.markCommitted(boundary);
             IntStream.rangeClosed(0, chunkCount).mapToObj(model::getBoundary).forEach(committedPoints::add);
         } else if (choice < 12) {
             log.setMetadata(ByteString.copyFromUtf8("metadata " + random.nextInt()));
         } else if (choice < 13) {
-            log.reset(Protos.createPoint(++lastEpoch, random.nextInt(100)));
+            log.reset(startEpoch(shard).createPoint(random.nextInt(100)));
         } else {
-            appendChunk(shard, choice < 16 ? ++lastEpoch : model.getEnd().getEpoch());
+            appendChunk(shard, choice < 16 ? startEpoch(shard) : Epoch.of(model.getEnd()));
         }
         histories.get(shard).add(ShardModel.readFrom(log));
     }
 
-    private void appendChunk(int shard, long epoch) {
+    /** As after a rollback, the number may be that of a truncated epoch. */
+    private Epoch startEpoch(int shard) {
+        return new Epoch(store.getLog(shard).getEnd().getEpoch() + 1, ++lastEpochId);
+    }
+
+    private void appendChunk(int shard, Epoch epoch) {
         ShardLog log = store.getLog(shard);
         log.append(ShardModel.createChunk(
                 epoch, log.getEnd().getPosition() + 1, random.nextInt(1, 4), random.nextInt(80), random));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogChunk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -332,6 +333,8 @@ class JournalLogStoreTest {
         List<Runnable> invalidCalls = List.of(
                 () -> log.append(ShardModel.createChunk(2, 6, 1, 5, random)),
                 () -> log.append(ShardModel.createChunk(1, 5, 1, 5, random)),
+                () -> log.append(ShardModel.createChunk(new Epoch(2, 1), 5, 1, 5, random)),
+                () -> log.replaceChunk(ShardModel.createChunk(new Epoch(2, 1), 3, 2, 5, random)),
                 () -> log.append(ShardModel.createChunk(2, 5, 0, 5, random)),
                 () -> log.replaceChunk(ShardModel.createChunk(3, 3, 2, 5, random)),
                 () -> log.replaceChunk(ShardModel.createChunk(2, 1, 2, 5, random)),

@@ -1,6 +1,7 @@
 package dev.payoutdb.storage.log;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -19,11 +20,21 @@ record ShardModel(LogPoint base, List<LogChunk> chunks, long committedPosition, 
                 log.getMetadata());
     }
 
+    /** Returns the epoch {@code number} with an ID that follows from it. */
+    static Epoch createEpoch(long number) {
+        return new Epoch(number, Math.toIntExact(number * 7));
+    }
+
     static LogChunk createChunk(long epoch, long firstPosition, int recordCount, int size, Random random) {
+        return createChunk(createEpoch(epoch), firstPosition, recordCount, size, random);
+    }
+
+    static LogChunk createChunk(Epoch epoch, long firstPosition, int recordCount, int size, Random random) {
         byte[] evidence = new byte[size];
         random.nextBytes(evidence);
         return LogChunk.newBuilder()
-                .setEpoch(epoch)
+                .setEpoch(epoch.number())
+                .setEpochId(epoch.id())
                 .setFirstPosition(firstPosition)
                 .setRecordCount(recordCount)
                 .setEvidence(ByteString.copyFrom(evidence))
@@ -36,7 +47,7 @@ record ShardModel(LogPoint base, List<LogChunk> chunks, long committedPosition, 
             return base;
         }
         LogChunk chunk = chunks.get(chunkCount - 1);
-        return Protos.createPoint(chunk.getEpoch(), Protos.getLastPosition(chunk));
+        return Protos.getLastPoint(chunk);
     }
 
     LogPoint getEnd() {
@@ -66,7 +77,7 @@ record ShardModel(LogPoint base, List<LogChunk> chunks, long committedPosition, 
         for (int i = 0; i < chunks.size(); i++) {
             LogChunk chunk = chunks.get(i);
             if (i == 0 || chunk.getEpoch() != chunks.get(i - 1).getEpoch()) {
-                summary.addEpochStarts(Protos.createPoint(chunk.getEpoch(), chunk.getFirstPosition()));
+                summary.addEpochStarts(Protos.getFirstPoint(chunk));
             }
         }
         return summary.build();
