@@ -66,7 +66,7 @@ record SegmentHeader(int version, long sequence, long salt, long previousLength,
         buffer.putLong(MAGIC).putInt(version).putInt(buffer.capacity());
         buffer.putInt(computeChecksum(buffer, 0, buffer.position()));
         buffer.putLong(sequence).putLong(salt).putLong(previousLength);
-        checkpoints.forEach(checkpoint -> checkpoint.encode(buffer));
+        checkpoints.forEach(checkpoint -> checkpoint.encode(buffer, hasEpochIds(version)));
         buffer.putInt(computeChecksum(buffer, PREAMBLE_BYTES, buffer.position() - PREAMBLE_BYTES));
         return buffer.flip();
     }

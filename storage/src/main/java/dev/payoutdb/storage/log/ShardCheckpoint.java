@@ -17,10 +17,12 @@ record ShardCheckpoint(int shard, LogPoint base, LogPoint end, long committedPos
         return FIXED_BYTES + (hasEpochIds ? 2 * Integer.BYTES : 0) + metadata.size();
     }
 
-    void encode(ByteBuffer target) {
+    void encode(ByteBuffer target, boolean hasEpochIds) {
         target.putInt(shard).putLong(base.getEpoch()).putLong(base.getPosition());
         target.putLong(end.getEpoch()).putLong(end.getPosition());
-        target.putInt(base.getEpochId()).putInt(end.getEpochId());
+        if (hasEpochIds) {
+            target.putInt(base.getEpochId()).putInt(end.getEpochId());
+        }
         target.putLong(committedPosition).putInt(metadata.size());
         metadata.copyTo(target);
     }
