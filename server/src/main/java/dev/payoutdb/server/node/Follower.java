@@ -91,9 +91,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         if (received.hasCopyConfirmation()) {
             receiveCopyConfirmation(received.getCopyConfirmation());
         }
-        // The number of an abandoned epoch says nothing about the present ones.
-        boolean isNewEpoch = received.getEpoch() > announcement.getEpoch()
-                || (context.forkDetector().isForkProven() && suspectsPrimary());
+        boolean isNewEpoch = received.getEpoch() > announcement.getEpoch();
         if (isNewEpoch
                 || (received.getEpoch() == announcement.getEpoch()
                         && received.getCompletedHeartbeat() > announcement.getCompletedHeartbeat())) {
@@ -121,10 +119,12 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         }
     }
 
-    /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind for promotion. */
+    /** Fetches from the primary, or in turn from the peers if this node is needed and too far behind for promotion, or is a fork whose primary is gone. */
     private Optional<String> selectSource() {
         List<String> peers = context.getPeerNodes();
-        if (suspectsPrimary() && detector.isBehindEvidence() && !peers.isEmpty()) {
+        if (suspectsPrimary()
+                && (detector.isBehindEvidence() || context.forkDetector().isForked())
+                && !peers.isEmpty()) {
             // A source stays selected while it has more to give.
             peerIndex += fetcher.madeProgress() ? 0 : 1;
             return Optional.of(peers.get(peerIndex % peers.size()));

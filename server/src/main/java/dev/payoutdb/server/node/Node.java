@@ -113,6 +113,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 () -> role instanceof Primary primary && primary.holdsFetches(),
                 () -> role instanceof Primary primary && primary.canConfirmEpoch(),
                 snapshotLoader::awaitsBodySearch,
+                this::recordAbandonedEpoch,
                 () -> role instanceof Primary primary ? primary.getCommitTimes() : CommitTimes.NONE);
         snapshotServer = new SnapshotServer(context, nodeScope, store);
         stateRepair = new StateRepair(context, snapshotLoader);
@@ -171,6 +172,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
         return context.getState();
     }
 
+    private void recordAbandonedEpoch(long epoch) {
+        detector.recordAbandonedEpoch(epoch);
+    }
+
     private long getTrimPosition() {
         return role instanceof Primary primary
                 ? Math.min(primary.getNodeTrimPosition(), snapshotServer.getRetainedPosition())
@@ -195,8 +200,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
         }
         if (role instanceof Primary primary
                 && primary.isActive()
-                && context.getState().getLedgers().findDisproved().isPresent()) {
-            // The next epoch start of this state has the cause RESTORE.
+                && (context.getState().getLedgers().findDisproved().isPresent()
+                        || detector.isEpochAbandoned(primary.getEpoch()))) {
+            // After a disproof, the next epoch start of this state has the cause RESTORE.
             detector.requestPromotion(PromotionPlan.createAutomatic(PromotionCause.RESTART), primary.getEpoch());
         }
         if (role instanceof Primary primary && primary.isSearched(context.getName())) {
@@ -353,8 +359,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     private void receiveAnnouncement(String sender, PrimaryAnnouncement announcement) {
         if (announcement.getEpoch()
-                        < context.getLog().getEpochAt(context.getLog().getCommittedPosition())
-                && !context.forkDetector().isForkProven()) {
+                < context.getLog().getEpochAt(context.getLog().getCommittedPosition())) {
             return;
         }
         if (!(role instanceof Follower)) {

@@ -7,9 +7,11 @@ import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Response;
 import dev.payoutdb.server.router.Result;
@@ -95,7 +97,10 @@ class ReusedEpochTest extends ForcedScenario {
         ChangeFeedReader feed = new ChangeFeedReader(cluster, operator, 0);
         feed.verifyComplete(List.of());
 
-        writeNewHistory(2);
+        writeNewHistory(0);
+        // The new history passes the cursor, and has another epoch.
+        writePayouts(2 * LOST_PAYOUT_COUNT);
+        awaitPromotionAfter(() -> operator.switchOver(0, ""));
 
         feed.verifyComplete(newKeys.stream().map(this::readPayout).toList());
     }
@@ -165,8 +170,8 @@ class ReusedEpochTest extends ForcedScenario {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void copiesNothingFromTheForkedNode(int lostEpochCount) {
-        copyDisks(createEagerTrimming());
+    void fetchesNothingFromTheForkedNode(int lostEpochCount) {
+        copyDisks(new ClusterConfig().set(Setting.WITNESS_RETENTION_POSITIONS, 0));
         eastReplica.cutPower();
         Machine.DiskImage oldDisk = eastReplica.copyDisk();
         eastReplica.start();
@@ -175,8 +180,7 @@ class ReusedEpochTest extends ForcedScenario {
         startOnlyTheForkedNode();
         cluster.runFor(2_000);
         List<Packet> copies = recordPackets(packet -> packet.source().equals(westReplica.getName())
-                && (packet.envelope().getFetchReply().getChunksCount() > 0
-                        || packet.envelope().getSnapshotPage().getKeysCount() > 0));
+                && packet.envelope().getFetchReply().getChunksCount() > 0);
         List<Packet> fetches = recordPackets(matchTo(westReplica, MessageCase.FETCH));
 
         eastReplica.restoreDisk(oldDisk);
@@ -185,6 +189,46 @@ class ReusedEpochTest extends ForcedScenario {
 
         assertThat(fetches).isNotEmpty();
         assertThat(copies).isEmpty();
+    }
+
+    /** An empty node prefers the files of a peer in its own site. */
+    @SeededTest
+    void copiesNoFilesFromTheForkedNode(long seed) {
+        copyDisks(seed, createEagerTrimming().set(Setting.FILE_COPY_MIN_POSITIONS, 0));
+        writeLostHistory(0);
+        writeNewHistory(0);
+        network.dropPackets(matchFrom(westReplica, MessageCase.FETCH));
+        westReplica.start();
+        cluster.runFor(2_000);
+        List<Packet> pages = recordPackets(matchFrom(westReplica, MessageCase.SNAPSHOT_PAGE));
+
+        standby.destroy();
+        standby.start();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(pages)
+                .map(packet -> packet.envelope().getSnapshotPage())
+                .anyMatch(SnapshotPage::getExpired)
+                .allMatch(page -> page.getHeader().isEmpty());
+        assertThat(standby.getNode().getState().findPayout(newKeys.getLast())).isNotNull();
+    }
+
+    /** The node was only cut off, so it tells the routers and the gateways of its epoch and that epoch's primary. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void paysAgainAfterARunningForkHasShownItsEpoch(int lostEpochCount) {
+        copyDisks(new ClusterConfig());
+        runLostEpochs(lostEpochCount);
+        isolate(westReplica);
+        writeNewHistory(0);
+
+        network.removeAllFilters();
+        cluster.runFor(OBSERVATION_MS);
+
+        operator.setOutboxPaused(0, false);
+        awaitReceipts(List.of(writePayout()));
+        assertThat(westReplica.getNode().getState().findPayout(newKeys.getLast()))
+                .isNotNull();
     }
 
     @SeededTest

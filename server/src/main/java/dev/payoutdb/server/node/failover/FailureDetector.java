@@ -104,6 +104,9 @@ public final class FailureDetector {
     /** The newest epoch whose holder this node has tried to succeed. That holder's exit starts no second candidacy. */
     private long challengedEpoch;
 
+    /** The highest epoch of an abandoned history that a follower has shown to this node. */
+    private long abandonedEpoch;
+
     public FailureDetector(ShardContext context, Scope scope, Host host) {
         this.context = context;
         this.scope = scope;
@@ -183,6 +186,18 @@ public final class FailureDetector {
     /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
     public void reportDeposed(long epoch) {
         survey.reportDeposed(epoch);
+    }
+
+    public void recordAbandonedEpoch(long epoch) {
+        abandonedEpoch = Math.max(abandonedEpoch, epoch);
+    }
+
+    /**
+     * Returns whether an abandoned history has reached the number {@code epoch}. Its node may have shown that number to routers and gateways,
+     * which then ignore the primary of {@code epoch} until it takes a higher one.
+     */
+    public boolean isEpochAbandoned(long epoch) {
+        return epoch <= abandonedEpoch;
     }
 
     private boolean isPrimarySuspected() {
@@ -489,7 +504,7 @@ public final class FailureDetector {
                 survey.getRecord().getGrant().getEpoch(),
                 survey.getHighestPromise().getEpoch());
         long epoch = restores.selectEpoch(
-                Math.max(survey.getHighestEpoch(), plan.isForced() ? committedEpoch : 0),
+                Math.max(survey.getHighestEpoch(), plan.isForced() ? committedEpoch : abandonedEpoch),
                 committedEpoch > issuedEpoch,
                 plan);
         ShardRecord previous = survey.getRecord();

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class LogServer implements StateListener {
     private final BooleanSupplier holdsFetches;
     private final BooleanSupplier isConfirmedPrimary;
     private final BooleanSupplier awaitsBodySearch;
+    private final LongConsumer onAbandonedEpoch;
 
     /** Each follower's newest fetch, which replaces its older ones. */
     private final Map<String, HeldFetch> heldFetches = new TreeMap<>();
@@ -65,6 +67,7 @@ public final class LogServer implements StateListener {
      * @param isSalvaged whether it may discard records that this history lacks, because their payouts are salvaged
      * @param isConfirmedPrimary whether this node is an active primary whose appends the witnesses accept
      * @param awaitsBodySearch whether a snapshot will replace the log once the primary has read its bodies
+     * @param onAbandonedEpoch gets the last epoch of a follower's abandoned history
      */
     public LogServer(
             ShardContext context,
@@ -74,8 +77,10 @@ public final class LogServer implements StateListener {
             BooleanSupplier holdsFetches,
             BooleanSupplier isConfirmedPrimary,
             BooleanSupplier awaitsBodySearch,
+            LongConsumer onAbandonedEpoch,
             Supplier<CommitTimes> commitTimes) {
         this.awaitsBodySearch = awaitsBodySearch;
+        this.onAbandonedEpoch = onAbandonedEpoch;
         this.holdsFetches = holdsFetches;
         this.isConfirmedPrimary = isConfirmedPrimary;
         this.context = context;
@@ -114,6 +119,7 @@ public final class LogServer implements StateListener {
         boolean isDiverged = isFork && context.getState().getLedgers().hasForcedLedgerAfter(previous.getEpoch());
         if (isFork && !isDiverged && isForkAbandoned(fetch)) {
             reportAbandonedHistory(follower, previous);
+            onAbandonedEpoch.accept(previous.getEpoch());
             isDiverged = true;
         }
         if ((isDiverged || mayHaveAcknowledgedTail(fetch)) && !isSalvaged.test(follower, fetch)) {

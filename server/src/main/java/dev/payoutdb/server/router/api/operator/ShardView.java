@@ -79,15 +79,16 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         return getStatus(follower).getStalenessMs() + follower.statusAgeMs();
     }
 
-    /** Returns the newest epoch whose primary any node has reported. A forked node's counts only if no other node has reported one. */
+    /** Returns the newest epoch whose primary any node has reported. A forked node's counts only if every reachable node is forked. */
     public long getEpoch() {
+        boolean ignoresForks = nodes.stream()
+                .anyMatch(node -> node.reachable() && !getStatus(node).getForked());
         return nodes.stream()
                 .map(ShardView::getStatus)
-                .filter(status -> status.getEpoch() > 0)
-                .max(Comparator.comparing((NodeStatus status) -> !status.getForked())
-                        .thenComparingLong(NodeStatus::getEpoch))
-                .map(NodeStatus::getEpoch)
-                .orElse(0L);
+                .filter(status -> !(ignoresForks && status.getForked()))
+                .mapToLong(NodeStatus::getEpoch)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the primary of {@link #getEpoch}, if it is reachable. */
