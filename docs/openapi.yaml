@@ -487,6 +487,30 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/FindingPage'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/pay-runs:
+    get:
+      operationId: listPayRuns
+      tags: [operations]
+      summary: List the pay runs
+      description: >-
+        In the order of their IDs. A page may be short or empty and still have a `next_cursor`. With `allow_partial`, the
+        totals leave out the unavailable shards.
+      parameters:
+        - name: search
+          in: query
+          description: Lists only the runs whose ID contains this text, in any case.
+          schema: {type: string}
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayRunPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/pay-runs/{pay_run_id}:
     get:
       operationId: getPayRun
@@ -2546,6 +2570,22 @@ components:
         unexplained_count: {$ref: '#/components/schemas/Count', description: Those that no operator has accepted.}
         last_sequence: {$ref: '#/components/schemas/Count'}
         other_system_key_prefixes: {type: array, items: {type: string}}
+    PayRunPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data:
+          type: array
+          items:
+            type: object
+            required: [pay_run_id, has_cancellation, totals, owed]
+            properties:
+              pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+              has_cancellation: {type: boolean, description: At least one shard has the run's cancellation.}
+              totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
+              owed: {type: array, items: {$ref: '#/components/schemas/Total'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
     OperatorActionPage:
       type: object
       required: [data, next_cursor]

@@ -84,11 +84,18 @@ function listSwitchoverTargets(shard) {
     .filter((node) => shard.primary && node.staleness_ms !== null && node.staleness_ms <= MAX_SWITCHOVER_LAG_MS);
 }
 
+const describePinning = (site) =>
+  `A new primary outside ${site || 'the preferred site'} is pinned: the role does not return until you unpin it. ` +
+  'One inside is unpinned.';
+
 function openSwitchoverDialog([shard]) {
   const options = listSwitchoverTargets(shard).map(({ name, site, role }) => [name, `${name} (${role} in ${site})`]);
   openActionDialog({
     title: `Switch over shard ${shard.shard}`,
-    description: html('p', `${shard.primary} hands its role over without a gap. Writes wait for a moment.`),
+    description: [
+      html('p', `${shard.primary} hands its role over without a gap. Writes wait for a moment.`),
+      html('p', describePinning(shard.placement?.preferred_site)),
+    ],
     fields: createSelectField('target', 'New primary', options),
     submitLabel: 'Switch over',
     submit: ({ reason, target }) =>

@@ -41,16 +41,23 @@ const PAGES = [
   { path: 'actions', label: 'Action log', mount: mountActionPage },
 ];
 
+const SIGN_OUT_MESSAGE_KEY = 'payoutdb-sign-out-message';
+const SIGN_IN_RETRY_DELAY_MS = 1000;
+
 const [header, banners, main] = ['header', 'banners', 'main'].map((id) => document.getElementById(id));
 let currentPage = null;
 let updatePage = null;
 
 const createBrand = () => html('span.brand', html('img', { src: '/console/icon.svg', alt: '' }), 'payoutdb');
 
-function signOut() {
+/** The reload ends all polls. `message` is for the sign-in form that follows it. */
+function signOut(message) {
   clearToken();
+  sessionStorage.setItem(SIGN_OUT_MESSAGE_KEY, message);
   location.reload();
 }
+
+const createSignOutButton = () => html('button.link', { onclick: () => signOut('') }, 'Sign out');
 
 function createNavigationLink(page) {
   const alertCount = page.getAlertCount?.();
@@ -84,14 +91,14 @@ function createRouterBanner() {
 
 function render() {
   const [error] = store.errors.values();
-  if (error?.status === 401) return signOut();
+  if (error?.status === 401) return signOut('You were signed out, because the router no longer accepts your token.');
   updateChildren(
     header,
     createBrand(),
     html('nav', PAGES.map(createNavigationLink)),
     html(`span.connection.${isOutOfDate() ? 'stale' : 'live'}`, store.health?.router),
     html('span', { title: `Role: ${store.credential.role}` }, store.credential.name),
-    html('button.link', { onclick: signOut }, 'Sign out'),
+    createSignOutButton(),
   );
   updateChildren(
     banners,
@@ -142,14 +149,26 @@ function showSignInForm(message) {
   input.focus();
 }
 
+function rejectToken(message) {
+  clearToken();
+  showSignInForm(message);
+}
+
+/** A failed request says nothing about the token, so the token stays. */
+function retrySignIn(error) {
+  const message = html('p.error', { role: 'alert' }, `${error.message} The console keeps trying.`);
+  updateChildren(main, html('div.card.sign-in', createBrand(), message, createSignOutButton()));
+  setTimeout(signIn, SIGN_IN_RETRY_DELAY_MS);
+}
+
 async function signIn() {
   try {
     store.credential = await getJson('/v1/credential');
-    if (store.credential.role === 'client')
-      throw new Error('This is a client token. The console needs an operator or auditor.');
   } catch (error) {
-    clearToken();
-    return showSignInForm(error.status === 401 ? 'This token is unknown or revoked.' : error.message);
+    return error.status === 401 ? rejectToken('This token is unknown or revoked.') : retrySignIn(error);
+  }
+  if (store.credential.role === 'client') {
+    return rejectToken('This is a client token. The console needs an operator or auditor.');
   }
   addEventListener('hashchange', navigate);
   navigate();
@@ -157,4 +176,5 @@ async function signIn() {
 }
 
 if (getToken()) signIn();
-else showSignInForm('');
+else showSignInForm(sessionStorage.getItem(SIGN_OUT_MESSAGE_KEY));
+sessionStorage.removeItem(SIGN_OUT_MESSAGE_KEY);

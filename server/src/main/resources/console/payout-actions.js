@@ -4,12 +4,13 @@ import { ApiError, postJson } from './api.js';
 import { createFacts, createUserText } from './components.js';
 import { createCheckbox, createSelectField, createTextField, openActionDialog } from './dialog.js';
 import { html } from './dom.js';
-import { describeConflicts, listIdentityFacts } from './payout-dialogs.js';
+import { describeConflicts, getBankState, listIdentityFacts } from './payout-dialogs.js';
 
 /** Posts a bulk request with one item. Keys go in a body, because a browser removes "." and ".." from a path. */
 async function postSingleItem(path, body) {
   const [result] = (await postJson(path, body)).results;
   if (result.error) throw new ApiError(result.error);
+  return result;
 }
 
 const createConfirmationField = () =>
@@ -88,14 +89,25 @@ function openConflictDialog(payout, onChange) {
   });
 }
 
-/** Returns the `open` function of an action that needs only the payout's key. */
-function createKeyAction({ path, text, ...dialog }) {
+/** A replay sends nothing, so the dialog must not close as if it had paid. */
+function refuseReplay({ payout }) {
+  if (!payout.replayed) return;
+  throw new Error(
+    `Nothing was sent now. This payout was already reissued as ${payout.idempotency_key}, which is ${getBankState(payout)}.`,
+  );
+}
+
+/** Returns the `open` function of an action that needs only the payout's key. `checkResult` may throw. */
+function createKeyAction({ path, text, checkResult, ...dialog }) {
   return (payout, onChange) =>
     openActionDialog({
       ...dialog,
       description: [createFacts(listIdentityFacts(payout)), html('p', text)],
-      submit: ({ reason }) =>
-        postSingleItem(path, { idempotency_keys: [payout.idempotency_key], reason }).then(onChange),
+      async submit({ reason }) {
+        const result = await postSingleItem(path, { idempotency_keys: [payout.idempotency_key], reason });
+        onChange();
+        checkResult?.(result);
+      },
     });
 }
 
@@ -129,6 +141,7 @@ const ACTIONS = [
       submitLabel: 'Pay again',
       needsReason: false,
       path: '/v1/payout-reissues',
+      checkResult: refuseReplay,
     }),
     isAllowed: (payout) => needsReplacement(payout) && !isDeclinedWithoutReceipt(payout) && payout.destination,
   },

@@ -6,7 +6,7 @@ import { html } from './dom.js';
 import { formatCount, formatDateTime, formatMoney } from './format.js';
 
 const STATE_EXPLANATIONS = {
-  pending: 'No send is known.',
+  pending: 'It has no receipt yet. The bank may already have the request.',
   uncertain: 'It may have reached the bank. It is never sent again on a guess.',
   paid: 'The bank paid it.',
   declined: 'The bank declined it.',
@@ -19,7 +19,7 @@ const STATUS_EXPLANATIONS = {
   unresolved: 'The witnesses hold its key, account and amount, but no source has the request.',
 };
 
-const getBankState = (payout) => (payout.return ? 'returned' : payout.state);
+export const getBankState = (payout) => (payout.return ? 'returned' : payout.state);
 const createUserLines = (...texts) => texts.map((text) => html('div', createUserText(text)));
 const describeAttribution = (attribution) => attribution && createUserLines(attribution.actor, attribution.reason);
 

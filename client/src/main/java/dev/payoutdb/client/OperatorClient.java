@@ -5,6 +5,7 @@ import dev.payoutdb.client.model.ConfirmedValue;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.GapStatus;
 import dev.payoutdb.client.model.Health;
+import dev.payoutdb.client.model.ListedPayRun;
 import dev.payoutdb.client.model.OperatorAction;
 import dev.payoutdb.client.model.OutboxState;
 import dev.payoutdb.client.model.Outcome;
@@ -477,6 +478,11 @@ public final class OperatorClient {
     /** As {@link #listOperatorActions}, for each shard's newest {@code count}, from 1 to {@link #MAX_NEWEST_ACTION_COUNT}. */
     public Listing<OperatorAction> listNewestOperatorActions(@Nullable Integer shard, int count) {
         return createListing("/v1/operator-actions?newest_per_shard=" + count, shard, OperatorAction.class);
+    }
+
+    /** Lists the pay runs in the order of their IDs: all, or those whose ID contains {@code search}, in any case. */
+    public Listing<ListedPayRun> listPayRuns(@Nullable String search) {
+        return createListing(ApiRequest.addParameter("/v1/pay-runs", "search", search), null, ListedPayRun.class);
     }
 
     private <T> Listing<T> createListing(String target, @Nullable Integer shard, Class<T> itemType) {

@@ -13,6 +13,7 @@ public final class AdminRequests {
                 || request.hasListUnexplainedReceipts()
                 || request.hasListPayouts()
                 || request.hasListActions()
+                || request.hasListPayRuns()
                 || request.hasListChanges()
                 || request.hasCheckReissues()
                 || request.getPayFile().hasListFindings()

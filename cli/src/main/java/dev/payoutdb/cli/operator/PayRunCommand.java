@@ -26,8 +26,9 @@ import picocli.CommandLine.Parameters;
 /** Sums, lists, exports and cancels one pay run. */
 @Command(
         name = "pay-run",
-        description = "Show, list, export or cancel a pay run.",
+        description = "Find, show, list, export or cancel a pay run.",
         subcommands = {
+            FindPayRunsCommand.class,
             PayRunCommand.ShowCommand.class,
             PayRunCommand.ListCommand.class,
             PayRunCommand.ExportCommand.class,

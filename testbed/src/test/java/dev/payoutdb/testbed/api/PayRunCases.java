@@ -48,6 +48,27 @@ abstract class PayRunCases {
     }
 
     @Test
+    void listsTheRunsWhoseIdContainsAText() {
+        List<String> payRunIds = List.of("a-Listed", "listed-b", "listed-c");
+        for (String payRunId : payRunIds) {
+            api.submit(ApiFixture.createPayRun(payRunId, 20));
+            awaitFullyPaid(payRunId);
+        }
+        for (int limit : List.of(1, 2, 100)) {
+            List<JsonNode> runs = api.auditor.listAll("/v1/pay-runs?search=LISTED&limit=" + limit);
+            assertThat(runs).map(run -> run.get("pay_run_id").asText()).isEqualTo(payRunIds);
+            assertThat(runs).map(run -> run.at("/totals/0/count").asInt()).containsOnly(20);
+        }
+        assertThat(api.auditor.listAll("/v1/pay-runs?search=absent&limit=100")).isEmpty();
+        String cursor = api.auditor
+                .get("/v1/pay-runs?limit=1")
+                .expectStatus(200)
+                .get("next_cursor")
+                .asText();
+        api.auditor.get("/v1/pay-runs?search=listed&cursor=" + cursor).expectProblem(400, "invalid_request");
+    }
+
+    @Test
     void cancelsUnsentPayoutsAndARunsLaterOnes() {
         List<ObjectNode> payouts = ApiFixture.createPayRun("wrong", 20);
         api.submit(payouts.subList(0, 2));

@@ -56,6 +56,7 @@ public final class AdminListings {
             case LIST_PAYOUTS -> listPayouts(request.getListPayouts(), reply);
             case LIST_CHANGES -> listChanges(request.getListChanges(), reply);
             case LIST_UNEXPLAINED_RECEIPTS -> listUnexplainedReceipts(request.getListUnexplainedReceipts(), reply);
+            case LIST_PAY_RUNS -> PayRunLister.listPayRuns(state, request.getListPayRuns(), reply);
             case LIST_ACTIONS -> listActions(request.getListActions(), reply);
             default ->
                 reply.setResult(

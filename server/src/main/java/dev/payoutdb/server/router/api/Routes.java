@@ -29,6 +29,7 @@ import dev.payoutdb.server.router.api.operator.ListEndpoints;
 import dev.payoutdb.server.router.api.operator.ManifestEndpoints;
 import dev.payoutdb.server.router.api.operator.PayFileEndpoints;
 import dev.payoutdb.server.router.api.operator.PayRunEndpoints;
+import dev.payoutdb.server.router.api.operator.PayRunListEndpoint;
 import dev.payoutdb.server.router.api.operator.ReceiptEndpoints;
 import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
 import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
@@ -82,6 +83,14 @@ final class Routes {
                 new ChangeFeedEndpoint(client)::listChanges,
                 "start",
                 SHARD,
+                CURSOR,
+                LIMIT);
+        routes.addGet(
+                "/v1/pay-runs",
+                OPERATOR_READ,
+                new PayRunListEndpoint(client)::listPayRuns,
+                "search",
+                PARTIAL,
                 CURSOR,
                 LIMIT);
         table.addGet(
