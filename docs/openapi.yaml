@@ -1903,6 +1903,7 @@ components:
       type: object
       required: [pay_run_id, settled, fully_paid, payout_count, replacement_count, replaced_elsewhere_count,
                  withdrawn_count, stopped_count, cancelled_earlier_count, undecided_count, conflict_count, missing_count, totals, owed,
+                 too_late_count, cancelled_totals, written_off_totals, superseded_totals,
                  may_omit_payouts, manifest_key_count, cancellation, cancelled, closures, unavailable_shards]
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
@@ -1930,6 +1931,18 @@ components:
         undecided_count:
           $ref: '#/components/schemas/Count'
           description: The rows that are pending, uncertain, or cancelled and still owed.
+        too_late_count:
+          $ref: '#/components/schemas/Count'
+          description: The other rows, which the bank has answered, or which are written off or replaced outside this run.
+        cancelled_totals:
+          description: The part of `totals` that is cancelled on request, by key or with the run.
+          type: array
+          items: {$ref: '#/components/schemas/Total'}
+        written_off_totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
+        superseded_totals:
+          description: The part of `totals` whose wage another payout has. Without it, `totals` counts each wage once.
+          type: array
+          items: {$ref: '#/components/schemas/Total'}
         conflict_count: {$ref: '#/components/schemas/Count'}
         missing_count:
           $ref: '#/components/schemas/OptionalCount'
@@ -2520,7 +2533,7 @@ components:
         action:
           type: string
           enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
-                 settle_conflict, cancel, cancel_pay_run, write_off,
+                 settle_conflict, cancel, cancel_pay_run, write_off, reissue,
                  confirm_configuration, accept_receipts, declare_other_systems, pin_primary, unpin_primary,
                  dismiss_salvage, waive_bank]
         provider: {type: string}

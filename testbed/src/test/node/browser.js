@@ -1,9 +1,10 @@
 // The headless Chromium of the console's tests. Screenshots go to testbed/target/console.
 
+import assert from 'node:assert/strict';
 import { after } from 'node:test';
 import { chromium } from 'playwright-core';
 
-const { CHROMIUM, PAYOUTDB_URL, TRUSTED_KEY_SHA256 } = process.env;
+const { CHROMIUM, OPERATOR_TOKEN, PAYOUTDB_URL, TRUSTED_KEY_SHA256 } = process.env;
 
 const browser = await chromium.launch({
   executablePath: CHROMIUM,
@@ -46,4 +47,32 @@ export async function signIn(token, tab = page) {
 export async function submitDialog(label, tab = page) {
   await tab.getByRole('dialog').getByLabel('Reason').fill('Bank case 4711');
   await getButton(label, tab.getByRole('dialog')).click();
+}
+
+export async function openPage(path) {
+  await page.keyboard.press('Escape');
+  await page.goto(`${PAYOUTDB_URL}/console#/${path}`);
+}
+
+export function waitForTile(label, value) {
+  const tile = page.locator('.tile').filter({ has: page.getByText(label, { exact: true }) });
+  return tile.locator('.value').getByText(value, { exact: true }).waitFor();
+}
+
+/** Locates the row of a cancellation's result that counts `count` rows in `group`. */
+export const getGroupRow = (group, count, scope = page) =>
+  scope
+    .locator('tr', { has: page.locator('th').getByText(group, { exact: true }) })
+    .getByText(`${count}`, { exact: true });
+
+/** Sends a request as another operator would, outside the browser. */
+export async function send(path, body) {
+  const response = await fetch(PAYOUTDB_URL + path, {
+    method: body ? 'POST' : 'GET',
+    headers: { Authorization: `Bearer ${OPERATOR_TOKEN}` },
+    body: body && JSON.stringify(body),
+  });
+  const text = await response.text();
+  assert.ok(response.ok, `${path}: ${response.status} ${text}`);
+  return JSON.parse(text);
 }

@@ -4,17 +4,12 @@ import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { readFile } from 'node:fs/promises';
 import { test } from 'node:test';
-import { defects, dialog, getButton, page, saveScreenshot, signIn, submitDialog } from './browser.js';
+import { defects, dialog, getButton, page, saveScreenshot, signIn, submitDialog, waitForTile } from './browser.js';
 
 const { PAYOUTDB_URL, CLIENT_TOKEN, AUDITOR_TOKEN, OPERATOR_TOKEN } = process.env;
 const MARKUP_KEY = '<img src=x onerror=alert(1)>';
 
 const entryRows = page.locator('.paged[aria-busy=false] tbody tr');
-
-function waitForTile(label, value) {
-  const tile = page.locator('.tile').filter({ has: page.getByText(label, { exact: true }) });
-  return tile.locator('.value').getByText(value, { exact: true }).waitFor();
-}
 
 async function search(text) {
   await page.getByLabel('Key or account').fill(text);

@@ -2,29 +2,14 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { defects, dialog, getButton, page, signIn, submitDialog } from './browser.js';
+import { defects, dialog, getButton, getGroupRow, openPage, page, send, signIn, submitDialog } from './browser.js';
 
-const { PAYOUTDB_URL, OPERATOR_TOKEN } = process.env;
-
-async function send(path, body) {
-  const response = await fetch(PAYOUTDB_URL + path, {
-    method: body ? 'POST' : 'GET',
-    headers: { Authorization: `Bearer ${OPERATOR_TOKEN}` },
-    body: body && JSON.stringify(body),
-  });
-  assert.ok(response.ok, `${path}: ${response.status}`);
-  return response.json();
-}
+const { OPERATOR_TOKEN } = process.env;
 
 async function submitPayout(key, fields = {}) {
   const destination = { routing_number: '011000015', account_number: '123456', holder_name: 'Zoë Example' };
   const payout = { idempotency_key: key, account_id: 'worker', amount_minor: 100, currency: 'USD', destination };
   await send('/v1/payouts', { ...payout, split: key, ...fields });
-}
-
-async function openPage(path) {
-  await page.keyboard.press('Escape');
-  await page.goto(`${PAYOUTDB_URL}/console#/${path}`);
 }
 
 /** The second reply is to a request that began after this call, and the third request follows its rendering. */
@@ -83,33 +68,31 @@ test('counts as cancelled only the rows that a corrected file must pay', async (
   await openPage('pay-runs?search=mixed-run');
   await getButton('Cancel pay run').click();
   await submitDialog('Stop its payouts');
-  await dialog.getByText('Cancelled: 1 payout.').waitFor();
-  await dialog.getByText('Declined, returned, written off or still owed: 1 row.').waitFor();
-  await dialog.getByText('Cancelled by key before: 1 row.').waitFor();
+  for (const group of ['Stopped', 'Too late', 'Cancelled earlier']) await getGroupRow(group, 1, dialog).waitFor();
   await getButton('Close', dialog).click();
-  await page.locator('.notice.danger', { hasText: 'written off or still owed: 1 row.' }).waitFor();
+  await getGroupRow('Too late', 1).waitFor();
 });
 
 test("reports for which payouts a run's cancellation was too late", async () => {
   await openPage('pay-runs?search=uncertain-run');
   await getButton('Cancel pay run').click();
-  await dialog.getByText('too late for 3 payouts').waitFor();
+  await dialog.getByText('too late for 0 rows. The bank may also have 3 payouts').waitFor();
   await page.keyboard.press('Escape');
 
   const destination = { routing_number: '011000015', account_number: '654321', holder_name: 'Zoë Example' };
   await submitPayout('late', { pay_run_id: 'late-run', destination });
   await openPage('pay-runs?search=late-run');
   await getButton('Cancel pay run').click();
-  await dialog.getByText('too late for 0 payouts').waitFor();
+  await dialog.getByText('too late for 0 rows').waitFor();
   for (const { shard, pause_version } of (await send('/v1/shards')).data) {
     await send(`/v1/shards/${shard}/outbox/resume`, { reason: 'Cleared', expected_version: pause_version });
   }
-  await dialog.getByText('too late for 1 payout').waitFor();
+  await dialog.getByText('too late for 1 row').waitFor();
   await submitDialog('Stop its payouts');
-  await dialog.getByText('Cancelled: 0 payouts').waitFor();
-  await dialog.getByText('too late for 1 payout (1.00 USD)').waitFor();
+  await getGroupRow('Stopped', 0, dialog).waitFor();
+  await getGroupRow('Too late', 1, dialog).waitFor();
   await getButton('Close', dialog).click();
-  await page.locator('.notice.danger', { hasText: 'too late for 1 payout' }).waitFor();
+  await getGroupRow('Too late', 1).waitFor();
 });
 
 test('lists the declarations of sites', async () => {
@@ -147,7 +130,7 @@ test('offers to repeat a cancellation that left rows undecided', async () => {
   await openPage('pay-runs?search=late-run');
   await getButton('Repeat cancellation').click();
   await submitDialog('Stop its payouts');
-  await dialog.getByText('Cancelled: 0 payouts').waitFor();
+  await getGroupRow('Stopped', 0, dialog).waitFor();
   await page.unrouteAll({ behavior: 'wait' });
 });
 

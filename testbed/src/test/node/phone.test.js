@@ -2,7 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { defects, dialog, getButton, page, saveScreenshot, signIn, submitDialog } from './browser.js';
+import { defects, dialog, getButton, getGroupRow, page, saveScreenshot, signIn, submitDialog } from './browser.js';
 
 const { PAYOUTDB_URL, OTHER_ROUTER_URL, OPERATOR_TOKEN, ROUTER_PID, PROVIDER_URL, PROVIDER_TOKEN } = process.env;
 const LONG_KEY = 'k'.repeat(255);
@@ -131,7 +131,7 @@ test('stops one payout of a pay run, and then the rest', async () => {
   await page.getByText('3 payouts, 1 withdrawn').waitFor();
   await getButton('Cancel pay run').click();
   await submitDialog('Stop its payouts');
-  await dialog.getByText('Cancelled by key before: 1 row.').waitFor();
+  await getGroupRow('Cancelled earlier', 1, dialog).waitFor();
   await getButton('Close', dialog).click();
   await page.getByText('3 payouts, 3 withdrawn').waitFor();
   await checkScreen('pay-run');

@@ -28,6 +28,8 @@ const TONES = {
   blocked: 'danger',
   incomplete: 'danger',
   conflict: 'danger',
+  disputed: 'danger',
+  cancelled_disputed: 'danger',
   declared_lost: 'danger',
   critical: 'danger',
 };

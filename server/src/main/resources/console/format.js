@@ -57,3 +57,11 @@ export function formatTotals(totals) {
   );
   return totals.length > 0 ? `${count} (${formatAmounts(totals).join(', ')})` : count;
 }
+
+/** As `formatTotals`, but the amounts leave out `superseded`, a part of `totals`, so that they count each wage once. */
+export function formatWageTotals(totals, superseded) {
+  if (superseded.length === 0) return formatTotals(totals);
+  const [count, supersededCount] = [totals, superseded].map((part) => sumBy(part, (total) => total.count));
+  const amounts = formatAmounts([...totals, ...superseded.map((total) => ({ ...total, amount: `-${total.amount}` }))]);
+  return `${formatNoun(count, 'payout')} (${amounts.join(', ')}, not counting ${formatCount(supersededCount)} superseded)`;
+}

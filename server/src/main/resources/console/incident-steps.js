@@ -15,7 +15,7 @@ import {
   needsKeys,
   UNRESOLVED_FILTER,
 } from './incident-model.js';
-import { openLostRunDialog } from './pay-run-page.js';
+import { openLostRunDialog } from './pay-run-cancellation.js';
 import { openSettlementDialog } from './settlement-dialog.js';
 import { store } from './store.js';
 

@@ -1,97 +1,25 @@
-// One pay run: whether everyone is paid, its payouts, and its cancellation.
+// The pay runs, and one of them: whether everyone is paid, and its payouts.
 
-import { getJson, iteratePages, postJson } from './api.js';
+import { getJson, iteratePages } from './api.js';
 import {
   createBadge,
   createCard,
   createEmptyState,
   createNotice,
+  createPayRunLink,
   createTotalTile,
   createUserText,
 } from './components.js';
-import { createCloseButton, createOperatorButton, createTextField, openActionDialog, openDialog } from './dialog.js';
+import { createOperatorButton } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
 import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
-import { formatCount, formatNoun, formatTotals } from './format.js';
+import { formatCount, formatLabel, formatNoun, formatWageTotals } from './format.js';
 import { countPayouts, filterTotals, STATES } from './incident-model.js';
-import { createUrl } from './location.js';
+import { createCancellationResult, getCancellationTitle, getPayRunPath, openCancelDialog } from './pay-run-cancellation.js';
+import { createPayRunTable, showPayRuns } from './pay-run-list.js';
 import { createPayoutTable } from './payout-table.js';
-import { createLiveElement, pollWhileShown } from './store.js';
-
-const getPath = (payRunId) => `/v1/pay-runs/${encodeURIComponent(payRunId)}`;
-
-/** A payout that is pending in a cancelled run is on its way to the bank. */
-const selectUnstopped = ({ totals, cancelled }) =>
-  totals.filter(({ state }) => ['paid', 'uncertain'].includes(state) || (cancelled && state === 'pending'));
-
-const describeUnstopped = (run) =>
-  `too late for ${formatTotals(selectUnstopped(run))}, which the bank has paid or may still pay.`;
-
-/** Returns a sentence for each group of rows that a corrected file must not simply pay. */
-function listUnstoppedGroups(run) {
-  const unstoppedCount = countPayouts(selectUnstopped(run));
-  const earlierCount = run.cancelled_earlier_count;
-  const failedCount = run.payout_count - run.replacement_count - run.stopped_count - earlierCount - unstoppedCount;
-  return [
-    unstoppedCount > 0 && `It was ${describeUnstopped(run)}`,
-    failedCount > 0 && `Declined, returned, written off or still owed: ${formatNoun(failedCount, 'row')}.`,
-    earlierCount > 0 && `Cancelled by key before: ${formatNoun(earlierCount, 'row')}.`,
-    run.may_omit_payouts &&
-      'The bank may have paid more rows before a restore or an upgrade. Pay the same file again under this ID, which sends nothing.',
-    run.undecided_count > 0 && `Wait with a corrected file: ${formatNoun(run.undecided_count, 'row')} undecided.`,
-  ].filter(Boolean);
-}
-
-const CORRECTION_ADVICE =
-  "A corrected file can pay twice, unless it has only rows whose cancellation_group in this run's CSV export is stopped. " +
-  'For cancelled_earlier, decide by the reason.';
-
-function openCancellationResult(run) {
-  openDialog(
-    'Not every payout was stopped',
-    html('p', `Cancelled: ${formatNoun(run.stopped_count, 'payout')}.`),
-    html('p.error', [...listUnstoppedGroups(run), CORRECTION_ADVICE].join(' ')),
-    html('footer', createCloseButton('Close')),
-  );
-}
-
-/** Cancels a run by its ID, because one that a restore has lost has no page. */
-export function openLostRunDialog() {
-  openActionDialog({
-    title: 'Cancel pay run',
-    description: html(
-      'p',
-      'This is final. Type the ID exactly: a run that was lost is unknown, so a wrong ID is accepted too. ' +
-        'The bank may have paid payouts that the run does not show.',
-    ),
-    fields: createTextField('payRunId', 'Pay run ID'),
-    submitLabel: 'Stop its payouts',
-    async submit({ payRunId, reason }) {
-      await postJson(`${getPath(payRunId)}/cancel`, { reason });
-      location.hash = createUrl('#/pay-runs', { search: payRunId });
-    },
-  });
-}
-
-/** `getRun()` returns the run as it was last polled, or nothing after a failed poll. */
-function openCancelDialog(payRunId, getRun) {
-  const describeEffect = (run) =>
-    `This is final. It stops the unsent ones among ${formatTotals(filterTotals(run.totals, { state: 'pending' }))}, ` +
-    `and every payout that is submitted to this run later. It is already ${describeUnstopped(run)}`;
-  openActionDialog({
-    title: 'Cancel pay run',
-    description: [
-      html('strong', createUserText(payRunId)),
-      createLiveElement('p', () => (getRun() ? describeEffect(getRun()) : "The run's payouts cannot be counted now.")),
-    ],
-    submitLabel: 'Stop its payouts',
-    async submit({ reason }) {
-      const run = await postJson(`${getPath(payRunId)}/cancel`, { reason });
-      if (listUnstoppedGroups(run).length > 0) openCancellationResult(run);
-    },
-  });
-}
+import { pollWhileShown } from './store.js';
 
 function* listNotices(run) {
   const { cancellation, cancelled, missing_count, conflict_count, replaced_elsewhere_count } = run;
@@ -103,8 +31,13 @@ function* listNotices(run) {
       text: [`${cancellation.actor}: `, createUserText(cancellation.reason)],
     };
   }
-  if (cancelled && listUnstoppedGroups(run).length > 0) {
-    yield { tone: 'danger', title: listUnstoppedGroups(run).join(' '), text: CORRECTION_ADVICE };
+  if (run.corrects?.length > 0) {
+    const links = run.corrects.map((payRunId, index) => [index > 0 && ', ', createPayRunLink(payRunId)]);
+    yield { tone: 'info', title: ['This run corrects ', links] };
+  }
+  if (run.control_total === 'none' && !cancelled) {
+    const text = 'Rows that were lost before the file was submitted cannot be noticed. Compare the totals with the payroll.';
+    yield { tone: 'warning', title: 'The run has no control total', text };
   }
   if (missing_count > 0) {
     const title = `The file has at least ${formatNoun(missing_count, 'row')} without a payout`;
@@ -122,33 +55,51 @@ function* listNotices(run) {
   }
 }
 
-function createSummary(run, getRun) {
+function createTiles(run) {
   const selectOwed = (...states) => run.owed.filter((total) => states.includes(total.state));
+  const createOptionalTile = (label, totals, caption) =>
+    totals.length > 0 && createTotalTile(label, totals, 'neutral', caption);
+  return html(
+    'div.tiles',
+    createTotalTile('Paid', filterTotals(run.totals, { state: 'paid' }), 'good', 'The bank confirmed them'),
+    createTotalTile('Pending', selectOwed('pending'), 'info', 'With no receipt yet'),
+    createTotalTile('Uncertain', selectOwed('uncertain'), 'danger', 'May have reached the bank'),
+    createTotalTile('Failed', selectOwed('declined', 'cancelled'), 'warning', 'They need a replacement'),
+    createOptionalTile('Cancelled', run.cancelled_totals, 'Stopped on request'),
+    createOptionalTile('Written off', run.written_off_totals, 'No longer owed'),
+  );
+}
+
+function createSummary(run, getRun) {
+  const details = [
+    `${formatNoun(run.payout_count, 'payout')}, ${formatCount(run.withdrawn_count)} withdrawn`,
+    run.run_type && formatLabel(run.run_type),
+    run.period && `${run.period.start} to ${run.period.end}`,
+  ];
   return [
     html(
       'div.heading',
       html('h1', 'Pay run ', createUserText(run.pay_run_id)),
       createBadge(run.fully_paid ? 'fully_paid' : 'not_fully_paid'),
-      html('span.muted', `${formatNoun(run.payout_count, 'payout')}, ${formatCount(run.withdrawn_count)} withdrawn`),
+      html('span.muted', details.filter(Boolean).join(' · ')),
       (!run.cancelled || run.undecided_count > 0) &&
         createOperatorButton(run.cancelled ? 'Repeat cancellation' : 'Cancel pay run', () =>
           openCancelDialog(run.pay_run_id, getRun),
         ),
     ),
-    html(
-      'div.tiles',
-      createTotalTile('Paid', filterTotals(run.totals, { state: 'paid' }), 'good', 'The bank confirmed them'),
-      createTotalTile('Pending', selectOwed('pending'), 'info', 'With no receipt yet'),
-      createTotalTile('Uncertain', selectOwed('uncertain'), 'danger', 'May have reached the bank'),
-      createTotalTile('Failed', selectOwed('declined', 'cancelled'), 'warning', 'They need a replacement'),
-    ),
+    createTiles(run),
     html('ul.notices', [...listNotices(run)].map(createNotice)),
+    run.cancelled && createCard(getCancellationTitle(run), null, createCancellationResult(run)),
   ];
 }
 
+/** A text that is not a valid ID is the ID of no run. */
+const isAbsence = (error) => ['not_found', 'invalid_request'].includes(error?.code);
+
+/** Shows the run whose ID is the search text, or else the runs whose ID contains it. */
 export function mountPayRunPage(container) {
   const summary = html('div.stack');
-  const table = createPayoutTable();
+  const [payoutTable, runTable] = [createPayoutTable(), createPayRunTable()];
   let payRunId, filter, run;
   const getSelectedTotals = () => (filter.owed ? run?.owed : run && filterTotals(run.totals, filter)) ?? [];
   const exportButtons = createExportButtons(() => ({
@@ -157,36 +108,51 @@ export function mountPayRunPage(container) {
     expectedCount: countPayouts(getSelectedTotals()),
     baseName: 'pay-run',
   }));
-  const payoutCard = createCard('Payouts', null, html('div.toolbar', exportButtons), table.element);
-  function showRun(values) {
+  const payoutCard = createCard('Payouts', null, html('div.toolbar', exportButtons), payoutTable.element);
+  const runCard = createCard('Pay runs', 'In the order of their IDs', runTable.element);
+  let shownCard;
+
+  /** Only the table that is shown reads from the API. */
+  function showCard(card) {
+    if (card === shownCard) return;
+    shownCard?.remove();
+    shownCard = card;
+    container.append(card);
+    if (card === runCard) return showPayRuns(runTable, payRunId);
+    payoutTable.show({
+      createPages: () => iteratePages(`${getPayRunPath(payRunId)}/payouts`, filter),
+      emptyText: 'No payout matches.',
+      getSummary: () =>
+        run && formatWageTotals(getSelectedTotals(), filter.owed ? [] : filterTotals(run.superseded_totals, filter)),
+    });
+  }
+
+  function showSearch(values) {
     payRunId = values.search.trim();
     filter = values.show === 'owed' ? { owed: true } : { state: values.show };
     run = null;
-    payoutCard.hidden = true;
-    const content = html(
-      'div.stack',
-      createEmptyState(payRunId ? 'Loading…' : 'Enter the ID that payoutdb pay got as --pay-run.'),
-    );
+    shownCard?.remove();
+    shownCard = null;
+    const content = html('div.stack', payRunId && createEmptyState('Loading…'));
     summary.replaceChildren(content);
-    if (!payRunId) return table.show({ createPages: () => [] });
+    summary.hidden = !payRunId;
+    if (!payRunId) return showCard(runCard);
     pollWhileShown(
       content,
-      () => getJson(getPath(payRunId)),
+      () => getJson(getPayRunPath(payRunId)),
       (result, error) => {
         run = result;
-        payoutCard.hidden = !run;
+        summary.hidden = isAbsence(error);
+        if (run || isAbsence(error)) showCard(run ? payoutCard : runCard);
         updateChildren(content, run ? createSummary(run, () => run) : html('p.error', error.message));
       },
     );
-    table.show({
-      createPages: () => iteratePages(`${getPath(payRunId)}/payouts`, filter),
-      emptyText: 'No payout matches.',
-      getSummary: () => run && formatTotals(getSelectedTotals()),
-    });
   }
+
+  container.append(summary);
   const form = createFilterForm(
-    [createSearchField('Pay run', 'Pay run ID'), createFilterSelect('show', 'Payouts', ['owed', ...STATES])],
-    showRun,
+    [createSearchField('Pay run', 'An ID, or a part of one'), createFilterSelect('show', 'Payouts', ['owed', ...STATES])],
+    showSearch,
   );
-  container.append(createCard('Find a pay run', null, form.element), summary, payoutCard);
+  container.prepend(createCard('Find a pay run', null, form.element));
 }

@@ -1,4 +1,4 @@
-// What an operator can do with one payout.
+// The dialogs of the actions that the API allows for one payout.
 
 import { ApiError, postJson } from './api.js';
 import { createFacts, createUserText } from './components.js';
@@ -16,13 +16,14 @@ async function postSingleItem(path, body) {
 const createConfirmationField = () =>
   createTextField('bank_confirmation', "The bank's confirmation, such as a case number");
 
-const RECEIVED_OPTIONS = [
+const RESOLUTION_OPTIONS = [
   ['paid', 'Paid'],
   ['declined', 'Declined'],
+  ['cancelled', 'Not received, never to be paid'],
 ];
 
-/** Only an operator's record says so. Such a payout is resolved again, as cancelled, before it is replaced. */
-const isDeclinedWithoutReceipt = ({ state, receipt_id }) => state === 'declined' && !receipt_id;
+const listResolutionOptions = ({ allowed_actions }) =>
+  RESOLUTION_OPTIONS.filter(([state]) => allowed_actions.includes(`resolve_as_${state}`));
 
 function openResolveDialog(payout, onChange) {
   const isUnsent = payout.state === 'pending';
@@ -34,11 +35,7 @@ function openResolveDialog(payout, onChange) {
       html('p', 'This is final. A payout that is recorded as paid is never sent.'),
     ],
     fields: [
-      createSelectField('state', 'What the bank confirmed', [
-        ['', 'Choose…'],
-        ...(isDeclinedWithoutReceipt(payout) ? [] : RECEIVED_OPTIONS),
-        ['cancelled', 'Not received, never to be paid'],
-      ]),
+      createSelectField('state', 'What the bank confirmed', [['', 'Choose…'], ...listResolutionOptions(payout)]),
       isUnsent && createCheckbox('paid_elsewhere', 'true', 'The worker was paid outside payoutdb'),
       createConfirmationField(),
     ],
@@ -111,19 +108,12 @@ function createKeyAction({ path, text, checkResult, ...dialog }) {
     });
 }
 
-const needsReplacement = ({ owed, state }) => owed && ['declined', 'cancelled'].includes(state);
-
+/** `names` are values of a payout's `allowed_actions`. */
 const ACTIONS = [
-  { label: 'Settle conflict', open: openConflictDialog, isAllowed: ({ conflict }) => conflict },
+  { names: ['settle_conflict'], label: 'Settle conflict', open: openConflictDialog },
+  { names: RESOLUTION_OPTIONS.map(([state]) => `resolve_as_${state}`), label: 'Resolve', open: openResolveDialog },
   {
-    label: 'Resolve',
-    open: openResolveDialog,
-    isAllowed: (payout) =>
-      payout.state === 'uncertain' ||
-      (payout.state === 'pending' && payout.gap?.status === 'unresolved') ||
-      (isDeclinedWithoutReceipt(payout) && needsReplacement(payout)),
-  },
-  {
+    names: ['cancel'],
     label: 'Stop',
     open: createKeyAction({
       title: 'Cancel payout',
@@ -131,9 +121,9 @@ const ACTIONS = [
       submitLabel: 'Stop it',
       path: '/v1/payout-cancellations',
     }),
-    isAllowed: ({ state }) => state === 'pending',
   },
   {
+    names: ['reissue'],
     label: 'Reissue',
     open: createKeyAction({
       title: 'Reissue payout',
@@ -143,9 +133,9 @@ const ACTIONS = [
       path: '/v1/payout-reissues',
       checkResult: refuseReplay,
     }),
-    isAllowed: (payout) => needsReplacement(payout) && !isDeclinedWithoutReceipt(payout) && payout.destination,
   },
   {
+    names: ['write_off'],
     label: 'Write off',
     open: createKeyAction({
       title: 'Write off payout',
@@ -153,9 +143,9 @@ const ACTIONS = [
       submitLabel: 'Write off',
       path: '/v1/payout-write-offs',
     }),
-    isAllowed: needsReplacement,
   },
 ];
 
 /** Each action has a `label`, and `open(payout, onChange)`. */
-export const listPayoutActions = (payout) => ACTIONS.filter((action) => action.isAllowed(payout));
+export const listPayoutActions = ({ allowed_actions }) =>
+  ACTIONS.filter(({ names }) => names.some((name) => allowed_actions.includes(name)));

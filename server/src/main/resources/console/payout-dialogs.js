@@ -3,7 +3,7 @@
 import { createBadge, createFacts, createPayRunLink, createUserText } from './components.js';
 import { createCloseButton, openDialog } from './dialog.js';
 import { html } from './dom.js';
-import { formatCount, formatDateTime, formatMoney } from './format.js';
+import { formatCount, formatDateTime, formatLabel, formatMoney } from './format.js';
 
 const STATE_EXPLANATIONS = {
   pending: 'It has no receipt yet. The bank may already have the request.',
@@ -12,6 +12,18 @@ const STATE_EXPLANATIONS = {
   declined: 'The bank declined it.',
   returned: 'The bank paid it, and the money came back.',
   cancelled: 'It was closed as not paid.',
+};
+const WAGE_EXPLANATIONS = {
+  pending: 'It is owed.',
+  uncertain: 'It is owed, unless the bank has paid it.',
+  paid: 'It is paid.',
+  paid_earlier: 'A payout that this one replaces has paid it.',
+  replaced: "The replacement has the wage's status.",
+  failed: 'It is owed, and needs a replacement.',
+  disputed: 'The payout failed, but the bank may have paid the wage.',
+  cancelled: 'It was withdrawn, and is not paid.',
+  cancelled_disputed: 'It was withdrawn, but the bank may have paid it.',
+  written_off: 'It is no longer owed.',
 };
 const STATUS_EXPLANATIONS = {
   recovered: 'The original request was found, and matches the witnessed hash.',
@@ -27,7 +39,8 @@ export function createStateBadges(payout) {
   return [
     createBadge(getBankState(payout)),
     payout.conflict && createBadge('conflict'),
-    payout.write_off && createBadge('written_off'),
+    ['written_off', 'paid_earlier', 'disputed', 'cancelled_disputed'].includes(payout.wage_status) &&
+      createBadge(payout.wage_status),
     createUserText(payout.return?.code ?? payout.decline_code ?? ''),
   ];
 }
@@ -62,10 +75,13 @@ export function openEvidenceDialog(payout) {
     createFacts([
       ...listIdentityFacts(payout),
       ['Bank state', [createStateBadges(payout), html('div', STATE_EXPLANATIONS[getBankState(payout)])]],
+      ['Wage', WAGE_EXPLANATIONS[payout.wage_status]],
+      ['No reissue', payout.reissue_refusal && createUserText(payout.reissue_refusal)],
       ['Receipt', createUserText(payout.receipt_id ?? 'none')],
       ['Conflict', describeConflicts(payout)],
       ['Conflict settled by', describeAttribution(payout.conflict_settlement)],
       ['Pay run', payout.pay_run_id && createPayRunLink(payout.pay_run_id)],
+      ['Cancellation group', payout.cancellation_group && formatLabel(payout.cancellation_group)],
       ['Submitted by', payout.submitted_by],
       ['Gap status', gap ? [createBadge(gap.status), STATUS_EXPLANATIONS[gap.status]] : 'In no gap ledger'],
       ['Ledgers', gap?.ledger_ids.join(', ')],

@@ -3,7 +3,7 @@
 import { ApiError, iteratePages, postJson } from './api.js';
 import { createBadge, createUserText } from './components.js';
 import { html } from './dom.js';
-import { formatMoney, formatTotals } from './format.js';
+import { formatMoney, formatWageTotals } from './format.js';
 import { PagedTable } from './paged-table.js';
 import { listPayoutActions } from './payout-actions.js';
 import { createStateBadges, openEvidenceDialog } from './payout-dialogs.js';
@@ -66,12 +66,14 @@ function createCells(payout, onChange) {
   ];
 }
 
+const toTotal = ({ currency, amount_minor }) => ({ count: 1, currency, amount: `${amount_minor}` });
+const isSuperseded = ({ wage_status }) => ['replaced', 'paid_earlier'].includes(wage_status);
+
 export function createPayoutTable() {
   const table = new PagedTable({
     headings: HEADINGS,
     createCells: (payout) => createCells(payout, () => table.refresh()),
-    summarize: (payouts) =>
-      formatTotals(payouts.map(({ currency, amount_minor }) => ({ count: 1, currency, amount: `${amount_minor}` }))),
+    summarize: (payouts) => formatWageTotals(payouts.map(toTotal), payouts.filter(isSuperseded).map(toTotal)),
   });
   return table;
 }

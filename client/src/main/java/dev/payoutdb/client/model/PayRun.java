@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledEarlierCount the rows that were cancelled by their key, and are not written off
  * @param stoppedCount the rows that the run's cancellation has stopped, which are unpaid for good and not owed
  * @param undecidedCount the rows that are pending, uncertain, or cancelled and still owed
+ * @param tooLateCount the rows that are not stopped, cancelled earlier or undecided
+ * @param supersededTotals the part of {@code totals} whose wage another payout has
  * @param mayOmitPayouts whether keys of its files may have payouts outside the run, after a restore, a forced failover or an
  *     upgrade. Submitting them again adds those to the run.
  * @param closures the statements that this cancelled run needs no further corrected file, oldest first
@@ -47,6 +49,10 @@ public record PayRun(
         long undecidedCount,
         boolean mayOmitPayouts,
         long cancelledEarlierCount,
+        long tooLateCount,
+        List<Total> cancelledTotals,
+        List<Total> writtenOffTotals,
+        List<Total> supersededTotals,
         List<Closure> closures,
         List<Integer> unavailableShards) {
     /** {@code correctedBy} is the pay run of the corrected file, if there is one. */
@@ -58,9 +64,9 @@ public record PayRun(
         unavailableShards = Objects.requireNonNullElse(unavailableShards, List.of());
     }
 
-    /** Returns the number of rows that are not stopped, cancelled earlier or undecided. A corrected run must leave them out. */
+    /** Returns the number of rows that a corrected run must leave out. */
     public long countTooLate() {
-        return Math.max(0, payoutCount - replacementCount - stoppedCount - cancelledEarlierCount - undecidedCount);
+        return tooLateCount;
     }
 
     public long countPayouts(PayoutState state) {

@@ -16,6 +16,11 @@ public enum CancellationGroup {
     /** Another payout of its chain decides. */
     SUPERSEDED;
 
+    /** Returns whether the API and the exports show the group: if the payout is cancelled, or is listed with its cancelled run. */
+    public static boolean isReported(StoredPayoutOrBuilder payout) {
+        return payout.getState() == PayoutState.CANCELLED || payout.getPayRunCancelled();
+    }
+
     public static CancellationGroup classify(StoredPayoutOrBuilder payout) {
         return classify(PayoutLifecycle.from(payout));
     }

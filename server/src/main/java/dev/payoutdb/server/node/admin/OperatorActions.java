@@ -116,7 +116,7 @@ public final class OperatorActions {
                 yield AdminResult::newBuilder;
             }
             // A pay run is cancelled by a PayRunRequest.
-            case CANCEL_PAY_RUN_ID, ACTION_NOT_SET ->
+            case CANCEL_PAY_RUN_ID, REISSUE_IDEMPOTENCY_KEY, ACTION_NOT_SET ->
                 () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
         };
     }

@@ -85,7 +85,7 @@ final class Routes {
                 SHARD,
                 CURSOR,
                 LIMIT);
-        routes.addGet(
+        table.addGet(
                 "/v1/pay-runs",
                 OPERATOR_READ,
                 new PayRunListEndpoint(client)::listPayRuns,

@@ -49,14 +49,14 @@ class StateMigrationTest {
     void opensThePreviousVersion() {
         try (KeyValueStore store = createStore(1)) {
             assertThat(new ShardState(store, "cluster", 0).getHeader().getFormatVersion())
-                    .isEqualTo(4);
+                    .isEqualTo(5);
         }
     }
 
     @Test
     void refusesANewerVersion() {
-        try (KeyValueStore store = createStore(5)) {
-            assertThatThrownBy(() -> new ShardState(store, "cluster", 0)).hasMessageContaining("format_version=5");
+        try (KeyValueStore store = createStore(6)) {
+            assertThatThrownBy(() -> new ShardState(store, "cluster", 0)).hasMessageContaining("format_version=6");
         }
     }
 

@@ -24,7 +24,8 @@ public final class StateMigration {
             List.of((store, _) -> HistoryIndexes.indexStoredPayouts(store)),
             List.of(
                     (store, _) -> PayoutResultMigration.markDisputedChains(store),
-                    AggregateMigration::recomputeAggregates));
+                    AggregateMigration::recomputeAggregates),
+            List.of((store, _) -> UnpaidTotalsMigration.sumUnpaidPayouts(store)));
 
     /**
      * One conversion. It must accept rows that it has already converted. Nodes migrate at different log positions, so its

@@ -22,10 +22,8 @@ public record PayoutSummary(
         boolean hasLateReceipt,
         boolean isRejected,
         boolean hasOpenConflict,
-        boolean isOwed,
-        boolean needsReplacement,
         boolean isReplaced,
-        boolean isWithdrawn,
+        WageStatus wageStatus,
         CancellationGroup cancellationGroup) {
     public static final PayoutSummary ABSENT = new PayoutSummary(
             PayoutState.PAYOUT_STATE_UNSPECIFIED,
@@ -38,14 +36,12 @@ public record PayoutSummary(
             false,
             false,
             false,
-            false,
-            false,
-            false,
+            // A status that no total or index counts.
+            WageStatus.PAID,
             CancellationGroup.SUPERSEDED);
 
     public static PayoutSummary create(StoredPayoutOrBuilder payout) {
         PayoutLifecycle lifecycle = PayoutLifecycle.from(payout);
-        WageStatus wage = lifecycle.getWageStatus();
         return new PayoutSummary(
                 payout.getState(),
                 payout.getGapStatus(),
@@ -56,11 +52,21 @@ public record PayoutSummary(
                 payout.getLateReceipt(),
                 Rejections.isRejected(payout),
                 payout.getConflictOpen(),
-                wage.isOwed(),
-                wage.needsReplacement(),
                 !payout.getReplacedBy().isEmpty(),
-                wage.isWithdrawn(),
+                lifecycle.getWageStatus(),
                 CancellationGroup.classify(lifecycle));
+    }
+
+    public boolean isOwed() {
+        return wageStatus.isOwed();
+    }
+
+    public boolean needsReplacement() {
+        return wageStatus.needsReplacement();
+    }
+
+    public boolean isWithdrawn() {
+        return wageStatus.isWithdrawn();
     }
 
     public boolean isStopped() {
@@ -78,7 +84,7 @@ public record PayoutSummary(
 
     /** Adds ({@code sign} 1) or removes ({@code sign} -1) the payout, if it is owed. */
     public void addIfOwed(TotalSet owedTotals, PayoutEvidence payout, int sign) {
-        if (isOwed) {
+        if (isOwed()) {
             owedTotals.add(
                     payout,
                     state,

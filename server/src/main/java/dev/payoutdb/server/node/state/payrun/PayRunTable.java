@@ -40,16 +40,19 @@ public final class PayRunTable {
         final PositionIndexPage.Builder openPage;
         final TotalSet totals;
         final TotalSet owedTotals;
+        final UnpaidTotals unpaidTotals;
 
         PayRun(StoredPayRun stored) {
             row = stored.toBuilder().clearTotals().clearOwedTotals().clearOpenPage();
             openPage = stored.getOpenPage().toBuilder();
             totals = new TotalSet(stored.getTotalsList());
             owedTotals = new TotalSet(stored.getOwedTotalsList());
+            unpaidTotals = new UnpaidTotals(stored);
         }
 
         StoredPayRun toStored() {
-            return row.clone()
+            return unpaidTotals
+                    .writeTotals(row.clone())
                     .setOpenPage(openPage)
                     .addAllTotals(totals.toTotals())
                     .addAllOwedTotals(owedTotals.toTotals())
@@ -125,6 +128,8 @@ public final class PayRunTable {
         run.totals.add(evidence, after.state(), GapStatus.GAP_STATUS_UNSPECIFIED, 1);
         before.addIfOwed(run.owedTotals, evidence, -1);
         after.addIfOwed(run.owedTotals, evidence, 1);
+        run.unpaidTotals.addPayout(evidence, before, -1);
+        run.unpaidTotals.addPayout(evidence, after, 1);
         StoredPayRun.Builder row = run.row;
         row.setConflictCount(row.getConflictCount() + after.computeChange(before, PayoutSummary::hasOpenConflict));
         row.setReplacedCount(row.getReplacedCount() + after.computeChange(before, PayoutSummary::isReplaced));

@@ -10,7 +10,7 @@ import java.util.function.Function;
 
 /** The layout of a shard's state in the key-value store: the first byte of each table's keys. */
 public final class StateLayout {
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** Sorts after every table, so that it completes a snapshot. */
     public static final byte[] HEADER_KEY = {'z'};

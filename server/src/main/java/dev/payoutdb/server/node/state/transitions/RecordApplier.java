@@ -8,6 +8,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.lifecycle.LifecycleCodec;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ClaimFence;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
@@ -183,11 +184,26 @@ public final class RecordApplier {
         if (runCancellation != null) {
             rows.addCancelledRunKey(payout, stamp);
         }
+        recordReissue(evidence, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
         if (!evidence.getReplaces().isEmpty() && !lifecycle.chain().replacedBy().isEmpty()) {
             // The payout connects two chains, each of which may have a payment.
             unexplained.removeConflictsOfLinkedChain(evidence, stamp);
             replacements.openConflictIfPaidTwice(evidence.getIdempotencyKey(), stamp);
+        }
+    }
+
+    /** A reissue sends money on an operator's decision. One that was rebuilt from its receipt has no known actor or time. */
+    private void recordReissue(PayoutEvidence evidence, RecordStamp stamp) {
+        if (!evidence.getReplaces().isEmpty()
+                && evidence.getForcedLedgerEpoch() == 0
+                && Reissues.isReissue(evidence.getIdempotencyKey(), evidence.getReplaces())) {
+            rows.insertAction(
+                    OperatorAction.newBuilder()
+                            .setAttribution(Attribution.newBuilder().setActor(evidence.getSubmittedBy()))
+                            .setReissueIdempotencyKey(evidence.getReplaces())
+                            .build(),
+                    stamp);
         }
     }
 
@@ -231,7 +247,7 @@ public final class RecordApplier {
             case DECLARE_OTHER_SYSTEMS ->
                 state.getUnexplainedReceipts().setOtherSystems(action.getDeclareOtherSystems());
             case CONFIRM_CONFIGURATION -> applyConfirmation(action.getConfirmConfiguration(), stamp);
-            case ACTION_NOT_SET ->
+            case REISSUE_IDEMPOTENCY_KEY, ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
         }
     }

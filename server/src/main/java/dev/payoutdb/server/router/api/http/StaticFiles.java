@@ -49,6 +49,7 @@ public final class StaticFiles {
             "main.js",
             "overview-page.js",
             "paged-table.js",
+            "pay-run-cancellation.js",
             "pay-run-list.js",
             "pay-run-page.js",
             "payout-actions.js",

@@ -114,6 +114,7 @@ public final class ListEndpoints {
             }
             case CANCEL_IDEMPOTENCY_KEY -> writePayoutAction(json, "cancel", action.getCancelIdempotencyKey());
             case WRITE_OFF_IDEMPOTENCY_KEY -> writePayoutAction(json, "write_off", action.getWriteOffIdempotencyKey());
+            case REISSUE_IDEMPOTENCY_KEY -> writePayoutAction(json, "reissue", action.getReissueIdempotencyKey());
             case CANCEL_PAY_RUN_ID -> {
                 json.writeStringField("action", "cancel_pay_run");
                 json.writeStringField("pay_run_id", action.getCancelPayRunId());

@@ -113,7 +113,11 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("replaced_elsewhere_count", movedCount);
         json.writeNumberField("withdrawn_count", withdrawnCount);
         json.writeNumberField("stopped_count", stoppedCount);
-        json.writeNumberField("cancelled_earlier_count", sumCounts(StoredPayRun::getCancelledEarlierCount));
+        long cancelledEarlierCount = sumCounts(StoredPayRun::getCancelledEarlierCount);
+        json.writeNumberField("cancelled_earlier_count", cancelledEarlierCount);
+        json.writeNumberField(
+                "too_late_count",
+                Math.max(0, payoutCount - replacementCount - stoppedCount - cancelledEarlierCount - undecidedCount));
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
@@ -128,6 +132,12 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                         getFiles().getDeclaredKeyCount()));
         JsonValues.writeArray(json, "totals", totals, JsonValues::writeTotal);
         JsonValues.writeArray(json, "owed", owedTotals, JsonValues::writeTotal);
+        JsonValues.writeArray(
+                json, "cancelled_totals", sumTotals(StoredPayRun::getCancelledTotalsList), JsonValues::writeTotal);
+        JsonValues.writeArray(
+                json, "written_off_totals", sumTotals(StoredPayRun::getWrittenOffTotalsList), JsonValues::writeTotal);
+        JsonValues.writeArray(
+                json, "superseded_totals", sumTotals(StoredPayRun::getSupersededTotalsList), JsonValues::writeTotal);
         JsonValues.writeAttribution(
                 json,
                 "cancellation",

@@ -116,7 +116,7 @@ public final class PayoutWriter {
         writeBankResult(json, payout);
         writeAttributionIfPresent(json, "cancellation", payout.getCancelledBy());
         writeAttributionIfPresent(json, "write_off", payout.getWrittenOffBy());
-        if (payout.getState() == PayoutState.CANCELLED || payout.getPayRunCancelled()) {
+        if (CancellationGroup.isReported(payout)) {
             json.writeStringField(
                     "cancellation_group",
                     CancellationGroup.classify(lifecycle).name().toLowerCase(Locale.ROOT));
