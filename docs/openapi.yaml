@@ -2168,6 +2168,7 @@ components:
           $ref: '#/components/schemas/OptionalCount'
           description: >-
             The size of the gap ledger if the primary died now, by the standby's last report. The standby may have more by now.
+            Null until a new primary has that report.
         write_blocker:
           description: Why the shard's state permits no new payout, or null.
           oneOf: [{$ref: '#/components/schemas/Blocker'}, {type: 'null'}]

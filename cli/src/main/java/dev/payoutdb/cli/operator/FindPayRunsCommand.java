@@ -1,11 +1,20 @@
 package dev.payoutdb.cli.operator;
 
-import dev.payoutdb.cli.support.ExitCodes; import dev.payoutdb.cli.support.OperatorCommand; import dev.payoutdb.cli.support.Table; import dev.payoutdb.cli.support.Terminal; import dev.payoutdb.cli.support.Text; import dev.payoutdb.client.OperatorClient; import dev.payoutdb.client.PayoutdbClient; import org.jspecify.annotations.Nullable; import picocli.CommandLine.Command; import picocli.CommandLine.Option; 
+import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.OperatorCommand;
+import dev.payoutdb.cli.support.Table;
+import dev.payoutdb.cli.support.Terminal;
+import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.client.OperatorClient;
+import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.ListedPayRun;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.client.model.Total;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Lists pay runs. */

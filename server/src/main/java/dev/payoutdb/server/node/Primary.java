@@ -528,6 +528,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setPayoutsAtRisk(Math.max(
                         0,
                         header.getPayoutCount() - followers.getReport(standby).getReceivedPayoutCount()))
+                .setLacksStandbyReport(followers.getReport(standby).equals(FollowerReport.getDefaultInstance()))
                 .setPendingCount(header.getPendingCount())
                 .setUncertainCount(header.getUncertainCount())
                 .setUnresolvedCount(header.getUnresolvedCount())

@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.PrimaryStatus;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WriteRequest;
@@ -23,6 +24,7 @@ import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -273,6 +275,22 @@ class CatchUpTest extends Scenario {
         });
 
         assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void doesNotKnowThePayoutsAtRiskUntilTheNewStandbyReports(long seed) {
+        start(seed);
+        writePayout();
+        PacketFilter reports = network.dropPackets(packet -> packet.envelope().hasFollowerReport());
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        Supplier<PrimaryStatus> status =
+                () -> cluster.getPrimary(0).getNode().getStatus().getPrimaryStatus();
+        assertThat(status.get().getLacksStandbyReport()).isTrue();
+        reports.remove();
+        runUntil("the standby reports", () -> !status.get().getLacksStandbyReport());
+        runUntil("nothing is at risk", () -> status.get().getPayoutsAtRisk() == 0);
     }
 
     private static boolean isCopyConfirmation(Packet packet) {

@@ -67,6 +67,7 @@ final class RedundancyRules {
             List<ShardView> shards, String code, Predicate<ShardView> filter, String message, String remedy) {
         List<ShardView> affected = shards.stream().filter(filter).toList();
         long atRiskCount = affected.stream()
+                .filter(shard -> !shard.getPrimaryStatus().getLacksStandbyReport())
                 .mapToLong(shard -> shard.getPrimaryStatus().getPayoutsAtRisk())
                 .sum();
         String text =

@@ -256,7 +256,9 @@ final class PayoutExport {
                 Boolean.toString(PayoutOutcomes.isOwed(payout)),
                 CsvCells.quoteText(payout.getWrittenOffBy().getReason()),
                 CsvCells.quoteText(payout.getCancelledBy().getReason()),
-                CancellationGroup.isReported(payout) ? CancellationGroup.classify(payout).name().toLowerCase(Locale.ROOT) : ""));
+                CancellationGroup.isReported(payout)
+                        ? CancellationGroup.classify(payout).name().toLowerCase(Locale.ROOT)
+                        : ""));
     }
 
     private static String describeConflicts(StoredPayout payout) {

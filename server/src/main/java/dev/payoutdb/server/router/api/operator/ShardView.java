@@ -150,7 +150,8 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         json.writeStringField(
                 "primary", primary.map(node -> node.process().name()).orElse(null));
         JsonValues.writeOptionalString(json, "standby", status.getStandby());
-        writeOptionalNumber(json, "payouts_at_risk", known, status.getPayoutsAtRisk());
+        writeOptionalNumber(
+                json, "payouts_at_risk", known && !status.getLacksStandbyReport(), status.getPayoutsAtRisk());
         writeOptionalNumber(json, "payout_count", known, primaryNode.getAppliedPayoutCount());
         writeOptionalNumber(json, "pending_count", known, status.getPendingCount());
         writeOptionalNumber(json, "uncertain_count", known, status.getUncertainCount());

@@ -76,6 +76,9 @@ class AssessmentTest {
         assertThat(listConditions())
                 .containsExactly("WARNING standby_lag_unknown Shard 0", "WARNING replica_lagging replica");
         assertThat(getFirstCondition().getMessage()).contains("739,715 payouts");
+
+        primary.setLacksStandbyReport(true);
+        assertThat(getFirstCondition().getMessage()).doesNotContain("payouts");
     }
 
     @Test
