@@ -141,7 +141,7 @@ final class BankTransitions {
             return addConflict(current, createConflict(returnedId, explanation).build());
         }
         boolean namesUnknownEntry = !(current.bank() instanceof BankResult.None) && !current.hasReceipt(returnedId);
-        if (matchesPayout && (namesUnknownEntry || current.conflicts().isDeferredReturn(returnedId))) {
+        if (matchesPayout && (namesUnknownEntry || isReturn(current, returnedId))) {
             return deferReturn(current, entry);
         }
         PayoutLifecycle state = removeEarlierReading(current, entry);
@@ -168,6 +168,14 @@ final class BankTransitions {
         boolean wasReversed = conflict.getReversed() && !reading.isVersionOfEarlierRules();
         boolean isOwnPayment = !isOfOtherPayment || (!wasReversed && isResolvedByReversedReceipt(reversed));
         return isOwnPayment ? returnOwnPayment(reversed, entry, reading) : reversed;
+    }
+
+    /** Returns whether {@code receiptId} is known as the ID of a return, and not also as that of its payment. */
+    private static boolean isReturn(PayoutLifecycle state, String receiptId) {
+        return state.conflicts().isDeferredReturn(receiptId)
+                || (state.bank() instanceof BankResult.Returned known
+                        && known.entry().getReceiptId().equals(receiptId)
+                        && !known.receiptId().equals(receiptId));
     }
 
     /**

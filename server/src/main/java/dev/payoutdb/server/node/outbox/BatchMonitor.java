@@ -1,8 +1,8 @@
 package dev.payoutdb.server.node.outbox;
 
+import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import static java.util.Objects.requireNonNull;
 
-import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.BatchQuery;
@@ -260,13 +260,12 @@ public final class BatchMonitor {
             }
             StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
             accountIds.add(payout.getEvidence().getAccountId());
-            if (PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
-                outcome.addReceipts(toEvidence(receipt));
-            } else {
-                outcome.addConflicts(
-                        receipt.getInvalidReason().isEmpty()
-                                ? ReceiptConflicts.createMismatch(receipt)
-                                : ReceiptConflicts.createInvalid(receipt));
+            switch (ReceiptMatch.classify(payout, receipt)) {
+                // An unapplied record may add the first receipt, so the application tells these three apart.
+                case FIRST, REPETITION, SECOND -> outcome.addReceipts(toEvidence(receipt));
+                case OTHER_CONTENT, UNDECIDABLE -> outcome.addConflicts(ReceiptConflicts.createMismatch(receipt));
+                case INVALID -> outcome.addConflicts(ReceiptConflicts.createInvalid(receipt));
+                case RETURN, INVALID_REPETITION -> {}
             }
         }
         return accountIds;

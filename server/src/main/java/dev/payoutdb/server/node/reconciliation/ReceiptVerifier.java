@@ -1,9 +1,11 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import dev.payoutdb.core.lifecycle.BankResult;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import com.google.common.base.Ascii;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Contradiction;
@@ -106,7 +108,8 @@ final class ReceiptVerifier {
                 returns.add(receipt);
                 continue;
             }
-            if (payout != null && PaymentHash.isUndecidable(payout.getEvidence(), payout.getBody(), receipt)) {
+            ReceiptMatch match = payout == null ? null : ReceiptMatch.classify(payout, receipt);
+ if (payout != null && match == ReceiptMatch.UNDECIDABLE) {
                 // The body may have been resubmitted and sent in an unknown range. Its conflict stops the payout.
                 if (ReceiptConflicts.isRecorded(payout, ReceiptConflicts.createUndecidable(receipt))
                         && forcedEpoch == 0) {
@@ -123,11 +126,10 @@ final class ReceiptVerifier {
                 boolean isReturnOfOtherShard = !receipt.getReturnedReceiptId().isEmpty()
                         && !isBeingReconstructed
                         && !state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey());
-                contradiction = verifyInvalid(receipt, payout, forcedEpoch != 0 && !isReturnOfOtherShard);
+                contradiction = verifyInvalid(receipt, match, forcedEpoch != 0 && !isReturnOfOtherShard);
             } else {
-                String explanation = payout == null
-                        ? verifyUnknown(receipt, source, forcedEpoch, outcome)
-                        : verifyKnown(receipt, payout, source, forcedEpoch != 0, outcome);
+                String explanation = payout == null || match == null ? verifyUnknown(receipt, source, forcedEpoch, outcome)
+                        : verifyKnown(receipt, payout, match, source, forcedEpoch != 0, outcome);
                 contradiction =
                         explanation == null ? null : createContradiction(receipt.getIdempotencyKey(), explanation);
             }
@@ -230,17 +232,15 @@ final class ReceiptVerifier {
 
     /** Every shard gets an invalid receipt. Without an unknown range, it concerns only the shard with its payout. */
     private static Contradiction.@Nullable Builder verifyInvalid(
-            Receipt receipt, @Nullable StoredPayoutOrBuilder payout, boolean hasUnknownRange) {
-        boolean isRelevant = payout == null
+            Receipt receipt, @Nullable ReceiptMatch match, boolean hasUnknownRange) {
+        boolean isRelevant = match == null
                 ? hasUnknownRange && !PayoutReturns.isKeyless(receipt)
-                : receipt.getMayBeReturn()
-                        || payout.getReceiptId().isEmpty()
-                        || !payout.getReceiptId().equals(receipt.getReceiptId());
+                : match == ReceiptMatch.INVALID;
         if (!isRelevant) {
             return null;
         }
         String consequence = "No payout with this key will be sent.";
-        boolean needsKeys = payout == null && (receipt.getIdempotencyKey().isEmpty() || receipt.getMayBeReplacement());
+        boolean needsKeys = match == null && (receipt.getIdempotencyKey().isEmpty() || receipt.getMayBeReplacement());
         if (receipt.getIdempotencyKey().isEmpty()) {
             consequence = "It has no key. Ask the bank which payout it is for, and which ones that replaces.";
         } else if (needsKeys) {
@@ -255,19 +255,11 @@ final class ReceiptVerifier {
 
     private @Nullable String verifyKnown(
             Receipt receipt,
-            StoredPayoutOrBuilder payout,
-            String source,
-            boolean hasUnknownRange,
+            StoredPayoutOrBuilder payout, ReceiptMatch match, String source, boolean hasUnknownRange,
             BatchOutcome.Builder outcome) {
-        if (!PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), receipt)) {
-            return "receipt_id=%s is for other content than the payout with this key."
-                    .formatted(receipt.getReceiptId());
-        }
+        if (match == ReceiptMatch.OTHER_CONTENT || match == ReceiptMatch.UNDECIDABLE) { return ReceiptConflicts.createMismatch(receipt).getExplanation(); }
         appender.reconstructBody(payout, receipt, source);
-        if (!payout.getReceiptId().isEmpty()) {
-            return ReceiptConflicts.explainSecondReceipt(
-                    payout.getReceiptId(), PayoutRules.isDeclinedOnArrival(payout), receipt);
-        }
+        if (match != ReceiptMatch.FIRST) { return PayoutLifecycle.from(payout).bank().explainConflict(receipt).orElse(null); }
         String secondReceipt = addToOutcome(receipt, outcome);
         boolean isUnsent = PayoutRules.hasNoSend(payout);
         if (secondReceipt == null
@@ -359,7 +351,7 @@ final class ReceiptVerifier {
     private @Nullable String addToOutcome(Receipt receipt, BatchOutcome.Builder outcome) {
         Receipt appended = unappliedReceipts.putIfAbsent(receipt.getIdempotencyKey(), receipt);
         if (appended != null) {
-            return ReceiptConflicts.explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt);
+            return BankResult.from(appended).explainConflict(receipt).orElse(null);
         }
         outcome.addReceipts(BatchMonitor.toEvidence(receipt));
         return null;
@@ -370,8 +362,7 @@ final class ReceiptVerifier {
         Receipt appended = unappliedReceipts.get(receipt.getIdempotencyKey());
         return appended != null
                 && !receipt.getMayBeReturn()
-                && ReceiptConflicts.explainSecondReceipt(appended.getReceiptId(), appended.getDeclined(), receipt)
-                        == null;
+                && BankResult.from(appended).explainConflict(receipt).isEmpty();
     }
 
     /** Returns whether this shard has a receipt that no batch explains, in its state or on the way there. */

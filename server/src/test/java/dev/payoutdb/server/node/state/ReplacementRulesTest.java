@@ -1,5 +1,8 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.PayoutAction;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.lifecycle.WageStatus;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
@@ -46,6 +49,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -218,7 +222,7 @@ class ReplacementRulesTest {
         if (!isRecordedAfterUpgrade) {
             applyReturn("returned");
         }
-        startEpoch(4);
+        startEpoch(ShardState.RULES_VERSION);
         List.of("returned", "repayment").forEach(this::applyReturn);
 
         assertThat(findRefusal("returned", Reissues.deriveKey("returned")).isPresent())
@@ -331,7 +335,7 @@ class ReplacementRulesTest {
     void owesAWageThatRelease040CalledTooLateInAnOpenBatch(boolean isAbandoned) {
         long batchPosition = cancelBatchedReissueInRelease040();
 
-        startEpoch(4);
+        startEpoch(ShardState.RULES_VERSION);
         applyOutcome(state, batchPosition, isAbandoned ? Disposition.ABANDONED : Disposition.CLOSED);
         applyAction(OperatorAction.newBuilder()
                 .setResolve(Resolution.newBuilder()
@@ -430,7 +434,7 @@ class ReplacementRulesTest {
         startEpoch(3);
         applyPayout(state, "returned", "");
         applyReceipt(state, "returned", false);
-        startEpoch(4);
+        startEpoch(ShardState.RULES_VERSION);
         applyReturn("returned");
         applyRecord(
                 state,
@@ -463,7 +467,7 @@ class ReplacementRulesTest {
     void owesAReturnedWageWhoseReissueARestoreLostUnlessCancelledByKey(boolean isCancelledByKey) {
         applyReceipt(state, "original", false);
         applyReturn("original");
-        startEpoch(4);
+        startEpoch(ShardState.RULES_VERSION);
         state.ledgers
                 .find(state.getApplied().getEpoch())
                 .row
@@ -486,9 +490,9 @@ class ReplacementRulesTest {
     void refusesAReissueOfARebuiltPayoutThatRelease040MayHaveRepaid(boolean hasUnfinishedEpoch) {
         startEpoch(3);
         if (hasUnfinishedEpoch) {
-            startEpoch(4);
+            startEpoch(ShardState.RULES_VERSION);
         }
-        startEpoch(4);
+        startEpoch(ShardState.RULES_VERSION);
         for (String key : List.of("returned", "repayment")) {
             applyRecord(
                     state,
@@ -529,15 +533,77 @@ class ReplacementRulesTest {
         if (isPaidBeforeUpgrade) {
             applyReceipt(state, REISSUE_KEY, false);
         }
-        upgradeRules(5);
+        upgradeRules(ShardState.RULES_VERSION);
         if (!isPaidBeforeUpgrade) {
             applyReceipt(state, REISSUE_KEY, false);
         }
         return state.getHeader().getConflictCount();
     }
 
+    @Test
+    void permitsOneReplacementOfAPayoutThatItsPayRunWroteOff() {
+        cancelRun("original");
+        assertThat(state.getPayout("original").getShardActionsList()).containsExactly(PayoutAction.REPLACE, PayoutAction.WRITE_OFF);
+        assertThat(state.getPayout("original").getReissueRefusal()).contains("The pay run run is cancelled");
+        assertThat(findRefusal("original", "correction")).isEmpty();
+
+        applyPayout(state, "correction", "original");
+
+        long batchPosition = applyBatch(state, "correction");
+        assertThat(state.getPayout("correction").getBatchPosition()).isEqualTo(batchPosition);
+        assertThat(state.getPayout("correction").hasWrittenOffBy()).isFalse();
+        assertThat(findRefusal("original", "second")).get().asString().contains("replaced_by=correction");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"R02, true, false", "r04, false, false", "AC04, true, false", "R06, true, true", "'', false, true"})
+    void reissuesOnlyToADestinationThatTheBankHasNotRefused(String code, boolean isReturn, boolean isReissuable) {
+        applyPayout(state, "key", "");
+        applyRecord(state, isReturn
+                ? LogRecord.newBuilder().setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey("key").setReceiptId("return").setReturnedReceiptId("receipt").setCode(code))
+                : LogRecord.newBuilder().setOutcome(BatchOutcome.newBuilder().addReceipts(Receipt.newBuilder().setIdempotencyKey("key").setReceiptId("receipt").setDeclined(true).setCode(code))));
+
+        Optional<String> refusal = findRefusal("key", Reissues.deriveKey("key"));
+
+        assertThat(refusal.isEmpty()).isEqualTo(isReissuable);
+        assertThat(refusal.orElse(code)).contains(code);
+        assertThat(state.getPayout("key").getShardActionsList().contains(PayoutAction.REISSUE)).isEqualTo(isReissuable);
+        assertThat(findRefusal("key", "new-destination")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stopsTheReissueOfADishonoredReturn(boolean precedesUpgrade) {
+        setRulesVersion(state, precedesUpgrade ? 5 : ShardState.RULES_VERSION);
+        applyPayout(state, "key", "");
+        applyReceipt(state, "key", false);
+        applyReturn("key");
+        String reissueKey = Reissues.deriveKey("key");
+        applyPayout(state, reissueKey, "key");
+        LogRecord.Builder dishonor = LogRecord.newBuilder()
+                .setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey("key").setReceiptId("dishonor").setReturnedReceiptId("return"));
+
+        applyRecord(state, dishonor);
+        upgradeRules();
+
+        assertThat(state.getPayout(reissueKey).getState()).isEqualTo(PayoutState.CANCELLED);
+        applyRecord(state, dishonor);
+        assertThat(PayoutOutcomes.getWageStatus(state.getPayout(reissueKey))).isEqualTo(WageStatus.DISPUTED);
+    }
+
+    @Test
+    void allowsOnlyTheResolutionOfARecordedDeclineAsCancelled() {
+        applyPayout(state, "recorded", "");
+        loseAndResolve(state, "recorded", PayoutState.DECLINED);
+        applyPayout(state, "proven", "");
+        applyReceipt(state, "proven", true);
+
+        assertThat(state.getPayout("recorded").getShardActionsList()).containsExactly(PayoutAction.RESOLVE_AS_CANCELLED, PayoutAction.WRITE_OFF);
+        assertThat(state.getPayout("proven").getShardActionsList()).containsExactly(PayoutAction.REPLACE, PayoutAction.REISSUE, PayoutAction.WRITE_OFF);
+    }
+
     private void upgradeRules() {
-        upgradeRules(4);
+        upgradeRules(ShardState.RULES_VERSION);
     }
 
     private void upgradeRules(int rulesVersion) {
@@ -551,7 +617,7 @@ class ReplacementRulesTest {
     }
 
     private void startForcedEpoch() {
-        startEpoch(4);
+        startEpoch(ShardState.RULES_VERSION);
         Ledger ledger = state.ledgers.find(state.getApplied().getEpoch());
         ledger.row.getStartBuilder().setCause(PromotionCause.RESTORE);
     }

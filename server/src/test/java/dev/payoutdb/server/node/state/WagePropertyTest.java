@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state;
 
+import dev.payoutdb.core.proto.PayoutReturn;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
@@ -78,9 +79,7 @@ class WagePropertyTest {
         DECLINED,
         PAID,
         PAID_TO_OTHER_ACCOUNT,
-        PAID_AFTER_DECLINE,
-        RETURNED
-    }
+        PAID_AFTER_DECLINE, RETURNED, DISHONORED }
 
     private final Set<String> coveredCases = new TreeSet<>();
     private KeyValueStore store;
@@ -119,7 +118,7 @@ class WagePropertyTest {
             assertThat(sumCounts(state.getOwedTotals())).as("seed=%d", seed).isEqualTo(owedCount);
         }
         assertThat(coveredCases)
-                .containsExactly("corrected run", "owed", "owed with conflict", "paid", "paid by reissue", "write-off");
+                .containsExactly("corrected run", "dishonor", "linked correction", "owed", "owed with conflict", "paid", "paid by reissue", "write-off");
     }
 
     /** A resolution that the bank later contradicts leaves unneeded replacements, and rows that are paid twice. */
@@ -283,8 +282,8 @@ class WagePropertyTest {
                 replacePayout(key, key + "-corrected", staysInRun ? payRunId : otherPayRunId);
             } else if (choice < 80) {
                 resolvePayout(key);
-            } else if (choice < 87) {
-                returnPayout(key);
+            } else if (choice < 86) { returnPayout(key);
+} else if (choice < 87) { dishonorReturn(key);
             } else if (choice < 92) {
                 writeOffPayout(key);
             } else if (choice < 96) {
@@ -367,8 +366,7 @@ class WagePropertyTest {
 
         /** The primary appends a return without an echo as a conflict if it has not seen the returned receipt. */
         private void returnPayout(String key) {
-            if (isPaidByBank(key)) {
-                bankResults.put(key, BankResult.RETURNED);
+            if (isReturnable(key)) { bankResults.put(key, BankResult.RETURNED);
                 Receipt returned = createReturn(key);
                 LogRecord.Builder record =
                         returned.getLacksAmount() && !PayoutReturns.hasReceipt(state.getPayout(key), "receipt")
@@ -380,7 +378,26 @@ class WagePropertyTest {
             }
         }
 
+        /** The worker has the money again. The entry is read at once, because no rule can undo a replacement that was sent before. */
+        private void dishonorReturn(String key) {
+            boolean isRepaid = isPaidByCheque || isPaidByCorrectedRun || !key.equals(keys.getLast()) || isReissueInFlight;
+            if (bankResults.get(key) == BankResult.RETURNED && state.getPayout(key).hasBankReturn() && !isRepaid) {
+                bankResults.put(key, BankResult.DISHONORED);
+                applyRecord(state, LogRecord.newBuilder().setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey(key).setReceiptId("dishonor").setReturnedReceiptId("return")));
+                coveredCases.add("dishonor");
+            }
+        }
+
+        /** Returns whether only a conflicting receipt shows a payment, which is no proof. */
+        private boolean hasDisputedPayment() {
+            return bankResults.containsValue(BankResult.PAID_AFTER_DECLINE) || bankResults.containsValue(BankResult.DISHONORED);
+        }
+
         private boolean isPaidByBank(String key) {
+            return isReturnable(key) || bankResults.get(key) == BankResult.DISHONORED;
+        }
+
+        private boolean isReturnable(String key) {
             return bankResults.get(key) == BankResult.PAID || bankResults.get(key) == BankResult.PAID_AFTER_DECLINE;
         }
 
@@ -407,7 +424,7 @@ class WagePropertyTest {
 
         private void resolvePayout(String key) {
             PayoutState answer = switch (bankResults.getOrDefault(key, BankResult.LOST)) {
-                case PAID, PAID_AFTER_DECLINE, RETURNED -> PayoutState.PAID;
+                case PAID, PAID_AFTER_DECLINE, RETURNED, DISHONORED -> PayoutState.PAID;
                 case DECLINED -> random.nextBoolean() ? PayoutState.DECLINED : PayoutState.CANCELLED;
                 case LOST, PAID_TO_OTHER_ACCOUNT -> PayoutState.CANCELLED;
             };
@@ -433,7 +450,7 @@ class WagePropertyTest {
             assertThat(isPermitted || classifyWage() != CancellationGroup.STOPPED)
                     .as("seed=%d", seed)
                     .isTrue();
-            if (isPermitted && !isPaidByCorrectedRun && !bankResults.containsValue(BankResult.PAID_AFTER_DECLINE)) {
+            if (isPermitted && !isPaidByCorrectedRun && !hasDisputedPayment()) {
                 applyAction(OperatorAction.newBuilder().setWriteOffIdempotencyKey(key));
                 assertThat(state.getPayout(key).hasWrittenOffBy()).isTrue();
                 assertThat(classifyWage()).as("seed=%d", seed).isEqualTo(CancellationGroup.TOO_LATE);
@@ -467,7 +484,11 @@ class WagePropertyTest {
             if (group == CancellationGroup.STOPPED && random.nextInt(4) == 0) {
                 writeOffPayout(keys.get(random.nextInt(keys.size())));
             }
-            if (getPayRun().getStoppedCount() > 0 && !isPaidByCorrectedRun) {
+            if (getPayRun().getStoppedCount() > 0 && !isPaidByCorrectedRun && random.nextBoolean()) {
+                replacePayout(keys.getLast(), keys.getLast() + "-linked", "correction" + seed);
+                assertThat(isReissueInFlight).as("seed=%d", seed).isTrue();
+                coveredCases.add("linked correction");
+            } else if (getPayRun().getStoppedCount() > 0 && !isPaidByCorrectedRun) {
                 assertThat(PayoutOutcomes.isOwed(last)).as("seed=%d", seed).isFalse();
                 isPaidByCorrectedRun = true;
                 coveredCases.add("corrected run");
@@ -567,7 +588,7 @@ class WagePropertyTest {
             StoredPayout last = state.getPayout(keys.getLast());
             boolean isStoppedWithPayRun = last.hasCancelledBy() && getPayRun().hasCancelledBy();
             // A conflicting receipt is no proof of payment, so its payout stays owed.
-            boolean isProvenPaid = countPayments() == 1 && !bankResults.containsValue(BankResult.PAID_AFTER_DECLINE);
+            boolean isProvenPaid = countPayments() == 1 && !hasDisputedPayment();
             long expectedOwedCount = isProvenPaid || isCancelledOnRequest || isStoppedWithPayRun ? 0 : 1;
             if (!isCancelledOnRequest || keys.size() == 1) {
                 assertThat(countOwed()).as("seed=%d %s", seed, last).isEqualTo(expectedOwedCount);

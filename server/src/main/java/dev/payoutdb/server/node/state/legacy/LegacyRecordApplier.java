@@ -22,8 +22,8 @@ import java.util.function.Supplier;
 
 /**
  * Applies the records of epochs that a release up to 0.6.1 started. Other nodes may have applied them with that release, so
- * <b>nothing in this package may change its result.</b> A fix belongs in the current rules. Those call the three public repairs,
- * which correct the rows of these rules.
+ * <b>nothing in this package may change its result.</b> A fix belongs in the current rules. Those also call the other public methods,
+ * which convert and correct the rows of these rules.
  */
 public final class LegacyRecordApplier {
     /** The {@code rules_version} of release 0.6.1. */
@@ -155,7 +155,7 @@ public final class LegacyRecordApplier {
     }
 
     /** Corrects the rows of the rules before version 4, once in a shard's history. */
-    public void repairEarlierRowsOnce(RecordStamp stamp) {
+    private void repairEarlierRowsOnce(RecordStamp stamp) {
         if (rules.usesRulesOfVersion4() && !rows.getHeader().getReturnsRepaired()) {
             rows.getHeader().setReturnsRepaired(true);
             cancellations.markEarlierCancellations(stamp);
@@ -234,5 +234,14 @@ public final class LegacyRecordApplier {
     /** Repairs the partial returns of {@code idempotencyKey}, which may be empty, and of the payouts that it replaces. */
     public void repairChain(String idempotencyKey, RecordStamp stamp) {
         returnRepair.repairChain(idempotencyKey, stamp);
+    }
+
+    /** Corrects the rows of all these rules, once in a shard's history. Only a later epoch calls this, before its first batch. */
+    public void repairRowsOnce(RecordStamp stamp) {
+        repairEarlierRowsOnce(stamp);
+        if (!rows.getHeader().getDishonorsRepaired()) {
+            rows.getHeader().setDishonorsRepaired(true);
+            returnRepair.repairDishonoredReturns(stamp);
+        }
     }
 }

@@ -33,17 +33,18 @@ final class LegacyReturnRepair {
 
     /** Repairs every payout that is owed, in conflict or without its receipt. */
     void repairAll(RecordStamp stamp) {
-        List<BiFunction<Long, Integer, List<IndexEntry>>> scans =
-                List.of(state::scanFailed, state::scanConflicts, state::scanPending, state::scanAwaitingReceipt);
+        forEachUnfinishedKey(key -> {
+            repairChain(key, stamp);
+            forEachInChain(key, payout -> results.revokeUncheckedReversals(payout, stamp));
+            results.reopenIfResolvedByReversedReceipt(key, true, stamp);
+        });
+    }
+
+    private void forEachUnfinishedKey(Consumer<String> action) {
+        List<BiFunction<Long, Integer, List<IndexEntry>>> scans = List.of(state::scanFailed, state::scanConflicts, state::scanPending, state::scanAwaitingReceipt);
         for (BiFunction<Long, Integer, List<IndexEntry>> scan : scans) {
-            for (List<IndexEntry> entries = scan.apply(0L, SCAN_LIMIT);
-                    !entries.isEmpty();
-                    entries = scan.apply(entries.getLast().position(), SCAN_LIMIT)) {
-                for (IndexEntry entry : entries) {
-                    repairChain(entry.idempotencyKey(), stamp);
-                    forEachInChain(entry.idempotencyKey(), payout -> results.revokeUncheckedReversals(payout, stamp));
-                    results.reopenIfResolvedByReversedReceipt(entry.idempotencyKey(), true, stamp);
-                }
+            for (List<IndexEntry> entries = scan.apply(0L, SCAN_LIMIT); !entries.isEmpty(); entries = scan.apply(entries.getLast().position(), SCAN_LIMIT)) {
+                entries.forEach(entry -> action.accept(entry.idempotencyKey()));
             }
         }
     }
@@ -95,5 +96,15 @@ final class LegacyReturnRepair {
                         && returned.getReturnedReceiptId().equals(payout.getReceiptId())
                         && !PayoutReturns.matchesPayout(returned, payout))
                 .findFirst();
+    }
+
+    /** The rules up to version 5 stored the dishonor of a payout's return as a reversed conflict with the return's ID. */
+    void repairDishonoredReturns(RecordStamp stamp) {
+        forEachUnfinishedKey(key -> forEachInChain(key, payout -> {
+            String returnId = payout.getBankReturn().getReceiptId();
+            if (payout.hasBankReturn() && !returnId.equals(payout.getReceiptId()) && LegacyPayoutRules.findConflictIndex(payout, returnId) >= 0) {
+                results.revokeUncheckedReversals(payout, stamp);
+            }
+        }));
     }
 }

@@ -7,7 +7,6 @@ import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the log's record of a receipt that its payout cannot explain. */
 public final class ReceiptConflicts {
@@ -45,18 +44,6 @@ public final class ReceiptConflicts {
             conflict.setDeferredReturn(PayoutReturns.create(receipt));
         }
         return conflict.build();
-    }
-
-    /** Returns why {@code receipt} conflicts with the known receipt of its key, or null if it repeats that one. */
-    public static @Nullable String explainSecondReceipt(
-            String knownReceiptId, boolean isKnownDeclined, Receipt receipt) {
-        if (receipt.getDeclined() != isKnownDeclined) {
-            return "receipt_id=%s has another result than the log.".formatted(receipt.getReceiptId());
-        }
-        return knownReceiptId.equals(receipt.getReceiptId())
-                ? null
-                : "The provider has two receipts for this key: receipt_id=%s and receipt_id=%s."
-                        .formatted(knownReceiptId, receipt.getReceiptId());
     }
 
     /** Returns the conflict of a receipt whose content differs from its payout's. */

@@ -130,7 +130,7 @@ public final class RecordApplier {
             case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
             case LEDGER_UPDATE -> {
                 // Every epoch has such a record before its first batch.
-                legacy.repairEarlierRowsOnce(stamp);
+                legacy.repairRowsOnce(stamp);
                 ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
             }
             case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);

@@ -1,7 +1,7 @@
 package dev.payoutdb.server.node.state.transitions;
 
+import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import dev.payoutdb.core.lifecycle.Conflicts;
-import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
@@ -11,7 +11,6 @@ import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
-import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 
@@ -82,27 +81,20 @@ final class UnexplainedReceiptTransitions {
                         && !payout.getReplacedBy().isEmpty())) {
             return;
         }
-        if (finding.getKind() != Kind.INVALID && !receipt.getReturnedReceiptId().isEmpty()) {
-            results.applyReturn(PayoutReturns.create(finding), stamp);
-        } else if (payout.getReceiptId().isEmpty() && isSamePayment(finding, payout)) {
-            results.applyReceipt(receipt, stamp);
-        } else if (payout.getReceiptId().isEmpty()
-                || !payout.getReceiptId().equals(receipt.getReceiptId())
-                || hasOtherResult(receipt, payout)) {
-            results.applyConflict(createConflict(finding), stamp);
+        // A finding without an account is from a gateway's disk, which alone proves no payment.
+        boolean provesPayment = finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty();
+        switch (ReceiptMatch.classify(payout, receipt)) {
+            case RETURN -> results.applyReturn(PayoutReturns.create(finding), stamp);
+            case FIRST -> {
+                if (provesPayment) {
+                    results.applyReceipt(receipt, stamp);
+                } else {
+                    results.applyConflict(createConflict(finding), stamp);
+                }
+            }
+            case SECOND, OTHER_CONTENT, UNDECIDABLE, INVALID -> results.applyConflict(createConflict(finding), stamp);
+            case REPETITION, INVALID_REPETITION -> {}
         }
-    }
-
-    private static boolean hasOtherResult(Receipt receipt, StoredPayoutOrBuilder payout) {
-        return (receipt.getInvalidReason().isEmpty()
-                ? receipt.getDeclined() != PayoutRules.isDeclinedOnArrival(payout)
-                : receipt.getMayBeReturn());
-    }
-
-    /** A finding without an account is from a gateway's disk, which alone proves no payment. */
-    private static boolean isSamePayment(UnexplainedReceipt finding, StoredPayoutOrBuilder payout) {
-        return (finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty())
-                && PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), finding.getReceipt());
     }
 
     private static ConflictingReceipt createConflict(UnexplainedReceipt finding) {
