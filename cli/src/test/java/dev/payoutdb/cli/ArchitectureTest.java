@@ -164,6 +164,16 @@ class ArchitectureTest {
     }
 
     @Test
+    void rulesWriteOnlyThroughTheTypedRows() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..node.state.transitions..", "..node.state.legacy..")
+                .should()
+                .dependOnClassesThat(belongToAnyOf(StateTables.class, RowTable.class, PositionTable.class))
+                .check(CLASSES);
+    }
+
+    @Test
     void packagesHaveNoCycles() {
         slices().matching("dev.payoutdb.(**)").should().beFreeOfCycles().check(CLASSES);
     }

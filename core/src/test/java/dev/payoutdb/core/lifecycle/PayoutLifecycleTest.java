@@ -1,32 +1,34 @@
 package dev.payoutdb.core.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import dev.payoutdb.core.lifecycle.ChainLink.EarlierPayment;
+import dev.payoutdb.core.lifecycle.Decisions.Cancellation;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
-import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReturnedPayment;
-import java.util.Set;
 import dev.payoutdb.core.proto.StoredPayout;
-import org.junit.jupiter.api.Test;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.google.common.collect.Collections2;
-import dev.payoutdb.core.lifecycle.ChainLink.EarlierPayment;
-import dev.payoutdb.core.lifecycle.Decisions.Cancellation;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks the lifecycle in every order of its events. */
 class PayoutLifecycleTest {
     private static final int AMOUNT = 100;
-    private static final Attribution OPERATOR = Attribution.newBuilder().setActor("operator").build();
+    private static final Attribution OPERATOR =
+            Attribution.newBuilder().setActor("operator").build();
     private static final PayoutEvent.Reading READING = new PayoutEvent.Reading(1, false, false);
 
     /** An entry of the bank's log, and the money that it moves to the worker. */
@@ -41,7 +43,10 @@ class PayoutLifecycleTest {
     }
 
     private static Entry createArrival(String receiptId, boolean isDeclined) {
-        Receipt receipt = Receipt.newBuilder().setReceiptId(receiptId).setDeclined(isDeclined).build();
+        Receipt receipt = Receipt.newBuilder()
+                .setReceiptId(receiptId)
+                .setDeclined(isDeclined)
+                .build();
         return new Entry(new PayoutEvent.Arrived(receipt, READING), isDeclined ? 0 : AMOUNT);
     }
 
@@ -50,7 +55,9 @@ class PayoutLifecycleTest {
         PayoutReturn entry = PayoutReturn.newBuilder()
                 .setReceiptId(receiptId)
                 .setReturnedReceiptId(returnedId)
-                .setPayment(ReturnedPayment.newBuilder().setAmountMinor(Math.abs(amount)).setCurrency("USD"))
+                .setPayment(ReturnedPayment.newBuilder()
+                        .setAmountMinor(Math.abs(amount))
+                        .setCurrency("USD"))
                 .build();
         return new Entry(new PayoutEvent.Returned(entry, Math.abs(amount) == AMOUNT, READING), amount);
     }
@@ -59,7 +66,8 @@ class PayoutLifecycleTest {
         ConflictingReceipt conflict = ConflictingReceipt.newBuilder()
                 .setReceiptId(receiptId)
                 .setInvalidResult("result=returned")
-                .setDeferredReturn(PayoutReturn.newBuilder().setReceiptId(receiptId).setReturnedReceiptId(returnedId))
+                .setDeferredReturn(
+                        PayoutReturn.newBuilder().setReceiptId(receiptId).setReturnedReceiptId(returnedId))
                 .build();
         return new Entry(new PayoutEvent.Conflicted(conflict, READING), amount);
     }
@@ -89,8 +97,14 @@ class PayoutLifecycleTest {
                 new BankLog("dishonor of a return without echo", true, List.of(paid, bareReturn, dishonor)),
                 new BankLog("dishonor and return without echo", true, List.of(paid, bareReturn, bareDishonor)),
                 new BankLog("dishonor after a decline", true, List.of(declined, paid, returned, dishonor)),
-                new BankLog("dishonor of one of two returns", true, List.of(paid, second, returned, secondReturned, dishonor)),
-                new BankLog("contested dishonor", false, List.of(paid, returned, dishonor, createReturn("c", "d", -AMOUNT))));
+                new BankLog(
+                        "dishonor of one of two returns",
+                        true,
+                        List.of(paid, second, returned, secondReturned, dishonor)),
+                new BankLog(
+                        "contested dishonor",
+                        false,
+                        List.of(paid, returned, dishonor, createReturn("c", "d", -AMOUNT))));
     }
 
     /** The states in which the bank's entries can find a payout. */
@@ -131,28 +145,35 @@ class PayoutLifecycleTest {
             for (List<Entry> order : Collections2.permutations(log.entries())) {
                 PayoutLifecycle state = readEntries(start, order);
                 // Every recovery reads the log again, and an operator may end the alarm without reversing a receipt.
-                PayoutLifecycle reread = readEntries(state.apply(new PayoutEvent.ConflictSettled(OPERATOR, false)), log.entries());
+                PayoutLifecycle reread =
+                        readEntries(state.apply(new PayoutEvent.ConflictSettled(OPERATOR, false)), log.entries());
                 for (PayoutLifecycle checked : List.of(state, reread)) {
                     if (log.isClear() || !isUnpaid) {
-                        assertThat(checked.getWageStatus().isPayable()).as("%s after %s", checked, order).isEqualTo(isUnpaid);
+                        assertThat(checked.getWageStatus().isPayable())
+                                .as("%s after %s", checked, order)
+                                .isEqualTo(isUnpaid);
                     }
                 }
                 assertThat(readEntries(reread, log.entries())).as("%s", order).isEqualTo(reread);
             }
             for (int count = 1; count <= log.entries().size(); count++) {
                 List<Entry> prefix = log.entries().subList(0, count);
-                assertThat(readEntries(start, prefix).getWageStatus().isPayable() && sumAmounts(prefix) != 0).as("%s", prefix).isFalse();
+                assertThat(readEntries(start, prefix).getWageStatus().isPayable() && sumAmounts(prefix) != 0)
+                        .as("%s", prefix)
+                        .isFalse();
             }
         }
     }
 
     @Test
     void permitsAPaymentAfterAContestedDishonorOnceAnOperatorConfirmsIt() {
-        PayoutLifecycle state = readEntries(PayoutLifecycle.QUEUED, listBankLogs().getLast().entries());
+        PayoutLifecycle state =
+                readEntries(PayoutLifecycle.QUEUED, listBankLogs().getLast().entries());
 
         assertThat(state.getWageStatus()).isEqualTo(WageStatus.DISPUTED);
         PayoutLifecycle settled = state.apply(new PayoutEvent.ConflictSettled(OPERATOR, true));
-        assertThat(readEntries(settled, listBankLogs().getLast().entries()).getWageStatus()).isEqualTo(WageStatus.FAILED);
+        assertThat(readEntries(settled, listBankLogs().getLast().entries()).getWageStatus())
+                .isEqualTo(WageStatus.FAILED);
     }
 
     private static List<PayoutEvent> listEvents() {
@@ -168,7 +189,11 @@ class PayoutLifecycleTest {
                 createArrival("p", false).event(),
                 createArrival("x", true).event(),
                 createReturn("r", "p", -AMOUNT).event(),
-                new PayoutEvent.Conflicted(ConflictingReceipt.newBuilder().setReceiptId(Conflicts.UNIDENTIFIED_RECEIPT_ID).build(), READING),
+                new PayoutEvent.Conflicted(
+                        ConflictingReceipt.newBuilder()
+                                .setReceiptId(Conflicts.UNIDENTIFIED_RECEIPT_ID)
+                                .build(),
+                        READING),
                 new PayoutEvent.WithheldKeyExplained(),
                 createResolution(PayoutState.PAID),
                 createResolution(PayoutState.DECLINED),
@@ -189,8 +214,9 @@ class PayoutLifecycleTest {
     @Test
     void keepsItsInvariantsInEveryReachableState() {
         List<PayoutEvent> events = listEvents();
-        Map<PayoutLifecycle, StoredPayout> rowsByState = new HashMap<>(
-                Map.of(PayoutLifecycle.QUEUED, StoredPayout.newBuilder().setState(PayoutState.PENDING).build()));
+        Map<PayoutLifecycle, StoredPayout> rowsByState = new HashMap<>(Map.of(
+                PayoutLifecycle.QUEUED,
+                StoredPayout.newBuilder().setState(PayoutState.PENDING).build()));
         Deque<PayoutLifecycle> unvisited = new ArrayDeque<>(rowsByState.keySet());
         Set<WageStatus> statuses = EnumSet.noneOf(WageStatus.class);
         while (!unvisited.isEmpty()) {
@@ -198,11 +224,15 @@ class PayoutLifecycleTest {
             statuses.add(state.getWageStatus());
             for (PayoutEvent event : events) {
                 PayoutLifecycle next = state.apply(event);
-                assertThat(findViolation(state, event, next)).as("%s on %s gives %s", event, state, next).isEmpty();
+                assertThat(findViolation(state, event, next))
+                        .as("%s on %s gives %s", event, state, next)
+                        .isEmpty();
                 if (!rowsByState.containsKey(next)) {
                     StoredPayout.Builder row = requireNonNull(rowsByState.get(state)).toBuilder();
                     LifecycleCodec.encode(state, next, row);
-                    assertThat(PayoutLifecycle.from(row)).as("%s on %s", event, state).isEqualTo(next);
+                    assertThat(PayoutLifecycle.from(row))
+                            .as("%s on %s", event, state)
+                            .isEqualTo(next);
                     rowsByState.put(next, row.build());
                     unvisited.addLast(next);
                 }
@@ -212,12 +242,15 @@ class PayoutLifecycleTest {
     }
 
     private static String findViolation(PayoutLifecycle state, PayoutEvent event, PayoutLifecycle next) {
-        boolean entersBatch = next.send() instanceof SendStatus.InBatch && !(state.send() instanceof SendStatus.InBatch);
+        boolean entersBatch =
+                next.send() instanceof SendStatus.InBatch && !(state.send() instanceof SendStatus.InBatch);
         if (entersBatch && !(state.isQueued() && state.decisions().cancellation() instanceof Cancellation.None)) {
             return "It is sent although it is not queued, or is cancelled";
         }
-        if (next.isQueued() && !state.isQueued()
-                && !(event instanceof PayoutEvent.ProvenUnsent proof && proof.batchPosition() == state.send().getBatchPosition())) {
+        if (next.isQueued()
+                && !state.isQueued()
+                && !(event instanceof PayoutEvent.ProvenUnsent proof
+                        && proof.batchPosition() == state.send().getBatchPosition())) {
             return "It returns to the outbox without a proof about its batch";
         }
         if (next.isQueued()
@@ -226,7 +259,10 @@ class PayoutLifecycleTest {
                         && next.chain().earlierPayment() == EarlierPayment.NONE)) {
             return "It is queued beside a result, a conflict or an earlier payment";
         }
-        if (next.isCancelledUnsent() && !state.isCancelledUnsent() && !state.isQueued() && !(event instanceof PayoutEvent.ProvenUnsent)) {
+        if (next.isCancelledUnsent()
+                && !state.isCancelledUnsent()
+                && !state.isQueued()
+                && !(event instanceof PayoutEvent.ProvenUnsent)) {
             return "It is stopped although it may be sent";
         }
         if (!(state.bank() instanceof BankResult.None)
@@ -234,7 +270,8 @@ class PayoutLifecycleTest {
                 && !(state.bank() instanceof BankResult.Paid && next.bank() instanceof BankResult.Returned)) {
             return "The bank's result is not final";
         }
-        if (state.decisions().writeOff() instanceof Decisions.WriteOff.ByOperator && next.getWageStatus().isPayable()) {
+        if (state.decisions().writeOff() instanceof Decisions.WriteOff.ByOperator
+                && next.getWageStatus().isPayable()) {
             return "A written-off wage is payable";
         }
         if (state.decisions().wasTooLate() && next.isStoppedByPayRun()) {

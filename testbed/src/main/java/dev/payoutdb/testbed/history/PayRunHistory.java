@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.history;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +20,8 @@ final class PayRunHistory {
     /** The state that the change feed last showed for each key. */
     final Map<String, String> feedStates = new HashMap<>();
 
+    final List<Race> races = new ArrayList<>();
+
     /**
      * One pay run after the faults.
      *
@@ -27,6 +30,22 @@ final class PayRunHistory {
      * @param arrivedKeys the keys for which the provider has a receipt
      */
     record FinalRun(Map<String, String> states, Map<String, Long> summedCounts, Set<String> arrivedKeys) {}
+
+    /**
+     * A replacement and a write-off of one payout that were sent together.
+     *
+     * @param isCreatedCancelled whether the replacement's first version was cancelled, so that it followed the write-off
+     */
+    record Race(String replacementKey, boolean isWrittenOff, boolean isCreatedCancelled) {}
+
+    static void checkRace(Race race, boolean hasArrived, Violations violations) {
+        if (race.isCreatedCancelled()) {
+            violations.add(Promise.API, "a written-off payout got a replacement", race.replacementKey());
+        }
+        if (race.isWrittenOff() && hasArrived) {
+            violations.add(Promise.API, "a written-off wage was sent", race.replacementKey());
+        }
+    }
 
     void checkRun(String payRunId, FinalRun run, Violations violations) {
         List<String> keys = keysByRun.getOrDefault(payRunId, List.of());

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A payroll client beside the load: it submits pay runs, cancels payouts and runs, and follows the change feed. */
@@ -22,9 +24,11 @@ public final class PayRunRecorder implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration RUN_INTERVAL = Duration.ofMillis(500);
     private static final int PAYOUTS_PER_REQUEST = 4;
+    private static final int MAX_RACE_DELAY_MS = 20;
     private static final JavaType TREE_TYPE = ApiModel.JSON.constructType(JsonNode.class);
 
     private final RetryingHttpClient api;
+    private final RetryingHttpClient operatorApi;
     private final RetryingHttpClient provider;
     private final PayRunHistory history = new PayRunHistory();
     private final CompletableFuture<Void> traffic;
@@ -34,6 +38,8 @@ public final class PayRunRecorder implements AutoCloseable {
     /** Starts the traffic. */
     public PayRunRecorder(ClusterEndpoints endpoints) {
         api = new RetryingHttpClient(endpoints.apiUrls(), endpoints.clientToken(), endpoints.caFile(), REQUEST_TIMEOUT);
+        operatorApi = new RetryingHttpClient(
+                endpoints.apiUrls(), endpoints.operatorToken(), endpoints.caFile(), REQUEST_TIMEOUT);
         provider = new RetryingHttpClient(
                 List.of(endpoints.providerUrl()), endpoints.providerToken(), endpoints.caFile(), REQUEST_TIMEOUT);
         traffic = CompletableFuture.runAsync(this::sendTraffic, Thread::startVirtualThread);
@@ -50,10 +56,35 @@ public final class PayRunRecorder implements AutoCloseable {
                         .forEach(payout -> history.cancelledKeys.add(getKey(payout)));
             } else {
                 callApi("/v1/pay-runs/%s/cancel".formatted(payRunId), Map.of("reason", "chaos"));
-                history.cancelledKeys.addAll(submitPayouts(payRunId));
+                List<String> stoppedKeys = submitPayouts(payRunId);
+                history.cancelledKeys.addAll(stoppedKeys);
+                raceReplacementWithWriteOff(stoppedKeys.getFirst());
             }
             Uninterruptibles.sleepUninterruptibly(RUN_INTERVAL);
         }
+    }
+
+    private void raceReplacementWithWriteOff(String stoppedKey) {
+        String key = stoppedKey + ":replacement";
+        Map<String, Object> replacement = new HashMap<>(createRequest("", key));
+        replacement.remove("pay_run_id");
+        replacement.putAll(Map.of("account_id", "worker-" + stoppedKey, "replaces", stoppedKey));
+        CompletableFuture<JsonNode> submission = CompletableFuture.supplyAsync(
+                () -> callApi("/v1/payout-batches", Map.of("payouts", List.of(replacement))),
+                Thread::startVirtualThread);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(history.races.size() % MAX_RACE_DELAY_MS));
+        boolean isWrittenOff = operatorApi
+                .<JsonNode>send(
+                        "/v1/payout-write-offs",
+                        Map.of("idempotency_keys", List.of(stoppedKey), "reason", "chaos"),
+                        TREE_TYPE)
+                .filter(reply -> reply.findValue("payout") != null)
+                .isPresent();
+        JsonNode shown = submission.join().findValue("payout");
+        boolean isCreatedCancelled = shown != null
+                && getState(shown).equals("cancelled")
+                && shown.required("version").equals(shown.required("commit").required("position"));
+        history.races.add(new PayRunHistory.Race(key, isWrittenOff, isCreatedCancelled));
     }
 
     /** Adds payouts to the run, and returns their keys once all are acknowledged. */
@@ -133,11 +164,16 @@ public final class PayRunRecorder implements AutoCloseable {
         verdict.violations().forEach(violations::add);
         history.keysByRun.forEach(
                 (payRunId, keys) -> history.checkRun(payRunId, readFinalRun(payRunId, keys), violations));
+        history.races.forEach(race -> PayRunHistory.checkRace(
+                race, !findArrivedKeys(List.of(race.replacementKey())).isEmpty(), violations));
         return new Verdict(violations.toList(), verdict.counts(), verdict.receiptLatency());
     }
 
     public Set<String> getSubmittedKeys() {
-        return history.keysByRun.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        return Stream.concat(
+                        history.keysByRun.values().stream().flatMap(List::stream),
+                        history.races.stream().map(PayRunHistory.Race::replacementKey))
+                .collect(Collectors.toSet());
     }
 
     public String describeTraffic() {
@@ -157,9 +193,13 @@ public final class PayRunRecorder implements AutoCloseable {
                         .collect(Collectors.toMap(
                                 PayRunRecorder::getState,
                                 total -> total.required("count").asLong())),
-                Set.copyOf(provider.<JsonNode>send("/v1/receipts/lookup", Map.of("idempotency_keys", keys), TREE_TYPE)
-                        .orElseThrow()
-                        .findValuesAsText("idempotency_key")));
+                findArrivedKeys(keys));
+    }
+
+    private Set<String> findArrivedKeys(List<String> keys) {
+        return Set.copyOf(provider.<JsonNode>send("/v1/receipts/lookup", Map.of("idempotency_keys", keys), TREE_TYPE)
+                .orElseThrow()
+                .findValuesAsText("idempotency_key"));
     }
 
     private JsonNode callApi(String path, @Nullable Object body) {

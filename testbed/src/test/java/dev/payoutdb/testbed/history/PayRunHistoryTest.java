@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PayRunHistoryTest {
     private final PayRunHistory history = new PayRunHistory();
@@ -54,5 +56,17 @@ class PayRunHistoryTest {
         Violations violations = new Violations();
         history.checkRun("run", new PayRunHistory.FinalRun(states, summedCounts, arrivedKeys), violations);
         return violations.toList().stream().map(Violations.Violation::rule).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, false, 0", "false, false, true, 0", "true, true, false, 1", "true, false, true, 1"})
+    void checksTheRaceOfAReplacementWithAWriteOff(
+            boolean isWrittenOff, boolean isCreatedCancelled, boolean hasArrived, int expectedCount) {
+        Violations violations = new Violations();
+
+        PayRunHistory.checkRace(
+                new PayRunHistory.Race("key", isWrittenOff, isCreatedCancelled), hasArrived, violations);
+
+        assertThat(violations.toList()).hasSize(expectedCount);
     }
 }

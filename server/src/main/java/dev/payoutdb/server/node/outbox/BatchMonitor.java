@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.outbox;
 
-import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.BatchOutcome;
@@ -20,6 +19,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
+import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,10 +1,9 @@
 package dev.payoutdb.server.node.reconciliation;
 
-import dev.payoutdb.core.lifecycle.BankResult;
-import dev.payoutdb.core.lifecycle.PayoutLifecycle;
-import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import com.google.common.base.Ascii;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.BankResult;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.BatchOutcome;
@@ -24,6 +23,7 @@ import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
+import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,7 +109,7 @@ final class ReceiptVerifier {
                 continue;
             }
             ReceiptMatch match = payout == null ? null : ReceiptMatch.classify(payout, receipt);
- if (payout != null && match == ReceiptMatch.UNDECIDABLE) {
+            if (payout != null && match == ReceiptMatch.UNDECIDABLE) {
                 // The body may have been resubmitted and sent in an unknown range. Its conflict stops the payout.
                 if (ReceiptConflicts.isRecorded(payout, ReceiptConflicts.createUndecidable(receipt))
                         && forcedEpoch == 0) {
@@ -128,7 +128,8 @@ final class ReceiptVerifier {
                         && !state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey());
                 contradiction = verifyInvalid(receipt, match, forcedEpoch != 0 && !isReturnOfOtherShard);
             } else {
-                String explanation = payout == null || match == null ? verifyUnknown(receipt, source, forcedEpoch, outcome)
+                String explanation = payout == null || match == null
+                        ? verifyUnknown(receipt, source, forcedEpoch, outcome)
                         : verifyKnown(receipt, payout, match, source, forcedEpoch != 0, outcome);
                 contradiction =
                         explanation == null ? null : createContradiction(receipt.getIdempotencyKey(), explanation);
@@ -233,9 +234,8 @@ final class ReceiptVerifier {
     /** Every shard gets an invalid receipt. Without an unknown range, it concerns only the shard with its payout. */
     private static Contradiction.@Nullable Builder verifyInvalid(
             Receipt receipt, @Nullable ReceiptMatch match, boolean hasUnknownRange) {
-        boolean isRelevant = match == null
-                ? hasUnknownRange && !PayoutReturns.isKeyless(receipt)
-                : match == ReceiptMatch.INVALID;
+        boolean isRelevant =
+                match == null ? hasUnknownRange && !PayoutReturns.isKeyless(receipt) : match == ReceiptMatch.INVALID;
         if (!isRelevant) {
             return null;
         }
@@ -255,11 +255,18 @@ final class ReceiptVerifier {
 
     private @Nullable String verifyKnown(
             Receipt receipt,
-            StoredPayoutOrBuilder payout, ReceiptMatch match, String source, boolean hasUnknownRange,
+            StoredPayoutOrBuilder payout,
+            ReceiptMatch match,
+            String source,
+            boolean hasUnknownRange,
             BatchOutcome.Builder outcome) {
-        if (match == ReceiptMatch.OTHER_CONTENT || match == ReceiptMatch.UNDECIDABLE) { return ReceiptConflicts.createMismatch(receipt).getExplanation(); }
+        if (match == ReceiptMatch.OTHER_CONTENT || match == ReceiptMatch.UNDECIDABLE) {
+            return ReceiptConflicts.createMismatch(receipt).getExplanation();
+        }
         appender.reconstructBody(payout, receipt, source);
-        if (match != ReceiptMatch.FIRST) { return PayoutLifecycle.from(payout).bank().explainConflict(receipt).orElse(null); }
+        if (match != ReceiptMatch.FIRST) {
+            return PayoutLifecycle.from(payout).bank().explainConflict(receipt).orElse(null);
+        }
         String secondReceipt = addToOutcome(receipt, outcome);
         boolean isUnsent = PayoutRules.hasNoSend(payout);
         if (secondReceipt == null

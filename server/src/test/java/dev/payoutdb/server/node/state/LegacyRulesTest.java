@@ -1,41 +1,41 @@
 package dev.payoutdb.server.node.state;
 
-import java.util.ArrayList;
-import dev.payoutdb.core.proto.Attribution;
-import dev.payoutdb.core.proto.BatchOutcome;
-import dev.payoutdb.core.payout.CancellationGroup;
-import dev.payoutdb.core.proto.ConflictSettlement;
-import dev.payoutdb.core.proto.ConflictingReceipt;
-import dev.payoutdb.core.proto.EpochStart;
-import java.util.List;
-import dev.payoutdb.core.proto.LogRecord;
-import dev.payoutdb.core.proto.OperatorAction;
-import dev.payoutdb.core.proto.OutboxBatch;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.payoutdb.core.proto.PayRunSweep;
-import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.payout.PayoutOutcomes;
-import dev.payoutdb.core.proto.PayoutReturn;
-import java.util.Random;
-import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.payout.Reissues;
-import dev.payoutdb.core.proto.Resolution;
-import dev.payoutdb.core.proto.StoredPayout;
-import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
-import org.junit.jupiter.api.Test;
+import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.payoutdb.core.payout.CancellationGroup;
+import dev.payoutdb.core.payout.PayoutOutcomes;
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.ConflictingReceipt;
+import dev.payoutdb.core.proto.EpochStart;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayRunSweep;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Applies random records, valid or not, under the rules of each release. */
@@ -71,7 +71,8 @@ class LegacyRulesTest {
                 applyRecord(state, drawRecord(random, "wage" + seed, keys));
                 for (String key : keys) {
                     StoredPayoutOrBuilder row = state.getPayoutView(key);
-                    StoredPayout payout = row instanceof StoredPayout.Builder builder ? builder.build() : (StoredPayout) row;
+                    StoredPayout payout =
+                            row instanceof StoredPayout.Builder builder ? builder.build() : (StoredPayout) row;
                     hasher.putBytes(payout.toByteArray())
                             .putBoolean(PayoutOutcomes.isOwed(payout))
                             .putString(CancellationGroup.classify(payout).name(), StandardCharsets.UTF_8);
@@ -85,9 +86,11 @@ class LegacyRulesTest {
 
     @Test
     void refusesALaterRulesVersion() {
-        LogRecord.Builder start = LogRecord.newBuilder().setEpochStart(EpochStart.newBuilder().setRulesVersion(ShardState.RULES_VERSION + 1));
+        LogRecord.Builder start = LogRecord.newBuilder()
+                .setEpochStart(EpochStart.newBuilder().setRulesVersion(ShardState.RULES_VERSION + 1));
 
-        assertThatThrownBy(() -> applyRecord(state, start)).hasMessageContaining("rules_version=" + (ShardState.RULES_VERSION + 1));
+        assertThatThrownBy(() -> applyRecord(state, start))
+                .hasMessageContaining("rules_version=" + (ShardState.RULES_VERSION + 1));
         assertThat(state.getApplied().getPosition()).isZero();
 
         TestRecords.setRulesVersion(state, ShardState.RULES_VERSION + 1);
@@ -113,15 +116,36 @@ class LegacyRulesTest {
         StoredPayout payout = state.getPayout(key);
         String receiptId = RECEIPT_IDS.get(random.nextInt(RECEIPT_IDS.size()));
         BatchOutcome.Builder outcome = BatchOutcome.newBuilder().setBatchPosition(payout.getBatchPosition());
-        OperatorAction.Builder action = OperatorAction.newBuilder().setAttribution(Attribution.newBuilder().setActor("operator" + choice));
+        OperatorAction.Builder action = OperatorAction.newBuilder()
+                .setAttribution(Attribution.newBuilder().setActor("operator" + choice));
         return switch (choice) {
             case 1, 2 -> record.setBatch(OutboxBatch.newBuilder().addIdempotencyKeys(key));
             case 3, 4 -> record.setOutcome(outcome.setDispositionValue(random.nextInt(1, 4)));
-            case 5 -> record.setOutcome(outcome.addReceipts(Receipt.newBuilder().setIdempotencyKey(key).setReceiptId(receiptId).setDeclined(random.nextBoolean())));
-            case 6 -> record.setOutcome(outcome.addConflicts(ConflictingReceipt.newBuilder().setIdempotencyKey(key).setReceiptId(receiptId).setDeclined(random.nextBoolean())));
-            case 7 -> record.setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey(key).setReceiptId(random.nextBoolean() ? "return" : "a").setReturnedReceiptId(receiptId));
-            case 8 -> record.setOperatorAction(action.setResolve(Resolution.newBuilder().setIdempotencyKey(key).setExpectedVersion(payout.getVersion()).setStateValue(random.nextInt(3, 6))));
-            case 9 -> record.setOperatorAction(action.setSettleConflict(ConflictSettlement.newBuilder().setIdempotencyKey(key).setExpectedVersion(payout.getVersion()).setReceiptsReversed(random.nextBoolean())));
+            case 5 ->
+                record.setOutcome(outcome.addReceipts(Receipt.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setReceiptId(receiptId)
+                        .setDeclined(random.nextBoolean())));
+            case 6 ->
+                record.setOutcome(outcome.addConflicts(ConflictingReceipt.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setReceiptId(receiptId)
+                        .setDeclined(random.nextBoolean())));
+            case 7 ->
+                record.setPayoutReturn(PayoutReturn.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setReceiptId(random.nextBoolean() ? "return" : "a")
+                        .setReturnedReceiptId(receiptId));
+            case 8 ->
+                record.setOperatorAction(action.setResolve(Resolution.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setExpectedVersion(payout.getVersion())
+                        .setStateValue(random.nextInt(3, 6))));
+            case 9 ->
+                record.setOperatorAction(action.setSettleConflict(ConflictSettlement.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setExpectedVersion(payout.getVersion())
+                        .setReceiptsReversed(random.nextBoolean())));
             case 10 -> record.setOperatorAction(action.setCancelIdempotencyKey(key));
             case 11 -> record.setOperatorAction(action.setWriteOffIdempotencyKey(key));
             case 12 -> record.setOperatorAction(action.setCancelPayRunId(wage));

@@ -1,8 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.PayoutAction;
-import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.lifecycle.WageStatus;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyPayout;
@@ -13,6 +10,7 @@ import static dev.payoutdb.server.node.state.TestRecords.setRulesVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
@@ -28,10 +26,12 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
+import dev.payoutdb.core.proto.PayoutAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -514,11 +514,24 @@ class ReplacementRulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The upgrade does not search the chains, and only audit reports this one",
-            withExceptions = AssertionError.class)
     void opensAConflictForAChainThatRelease050PaidTwice() {
         assertThat(payChainTwiceAroundUpgrade(true)).isOne();
+    }
+
+    @Test
+    void reopensNoChainWhoseSecondPaymentWasReviewed() {
+        setRulesVersion(state, 5);
+        applyPayout(state, REISSUE_KEY, "original");
+        applyReceipt(state, REISSUE_KEY, false);
+        applyReceipt(state, "original", false);
+        applyAction(OperatorAction.newBuilder()
+                .setSettleConflict(ConflictSettlement.newBuilder()
+                        .setIdempotencyKey("original")
+                        .setExpectedVersion(state.getPayout("original").getVersion())));
+
+        upgradeRules();
+
+        assertThat(state.getHeader().getConflictCount()).isZero();
     }
 
     /** The bank pays a replacement that was stopped automatically. Returns the count of open conflicts afterwards. */
@@ -543,7 +556,8 @@ class ReplacementRulesTest {
     @Test
     void permitsOneReplacementOfAPayoutThatItsPayRunWroteOff() {
         cancelRun("original");
-        assertThat(state.getPayout("original").getShardActionsList()).containsExactly(PayoutAction.REPLACE, PayoutAction.WRITE_OFF);
+        assertThat(state.getPayout("original").getShardActionsList())
+                .containsExactly(PayoutAction.REPLACE, PayoutAction.WRITE_OFF);
         assertThat(state.getPayout("original").getReissueRefusal()).contains("The pay run run is cancelled");
         assertThat(findRefusal("original", "correction")).isEmpty();
 
@@ -559,15 +573,29 @@ class ReplacementRulesTest {
     @CsvSource({"R02, true, false", "r04, false, false", "AC04, true, false", "R06, true, true", "'', false, true"})
     void reissuesOnlyToADestinationThatTheBankHasNotRefused(String code, boolean isReturn, boolean isReissuable) {
         applyPayout(state, "key", "");
-        applyRecord(state, isReturn
-                ? LogRecord.newBuilder().setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey("key").setReceiptId("return").setReturnedReceiptId("receipt").setCode(code))
-                : LogRecord.newBuilder().setOutcome(BatchOutcome.newBuilder().addReceipts(Receipt.newBuilder().setIdempotencyKey("key").setReceiptId("receipt").setDeclined(true).setCode(code))));
+        applyRecord(
+                state,
+                isReturn
+                        ? LogRecord.newBuilder()
+                                .setPayoutReturn(PayoutReturn.newBuilder()
+                                        .setIdempotencyKey("key")
+                                        .setReceiptId("return")
+                                        .setReturnedReceiptId("receipt")
+                                        .setCode(code))
+                        : LogRecord.newBuilder()
+                                .setOutcome(BatchOutcome.newBuilder()
+                                        .addReceipts(Receipt.newBuilder()
+                                                .setIdempotencyKey("key")
+                                                .setReceiptId("receipt")
+                                                .setDeclined(true)
+                                                .setCode(code))));
 
         Optional<String> refusal = findRefusal("key", Reissues.deriveKey("key"));
 
         assertThat(refusal.isEmpty()).isEqualTo(isReissuable);
         assertThat(refusal.orElse(code)).contains(code);
-        assertThat(state.getPayout("key").getShardActionsList().contains(PayoutAction.REISSUE)).isEqualTo(isReissuable);
+        assertThat(state.getPayout("key").getShardActionsList().contains(PayoutAction.REISSUE))
+                .isEqualTo(isReissuable);
         assertThat(findRefusal("key", "new-destination")).isEmpty();
     }
 
@@ -581,7 +609,10 @@ class ReplacementRulesTest {
         String reissueKey = Reissues.deriveKey("key");
         applyPayout(state, reissueKey, "key");
         LogRecord.Builder dishonor = LogRecord.newBuilder()
-                .setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey("key").setReceiptId("dishonor").setReturnedReceiptId("return"));
+                .setPayoutReturn(PayoutReturn.newBuilder()
+                        .setIdempotencyKey("key")
+                        .setReceiptId("dishonor")
+                        .setReturnedReceiptId("return"));
 
         applyRecord(state, dishonor);
         upgradeRules();
@@ -598,8 +629,10 @@ class ReplacementRulesTest {
         applyPayout(state, "proven", "");
         applyReceipt(state, "proven", true);
 
-        assertThat(state.getPayout("recorded").getShardActionsList()).containsExactly(PayoutAction.RESOLVE_AS_CANCELLED, PayoutAction.WRITE_OFF);
-        assertThat(state.getPayout("proven").getShardActionsList()).containsExactly(PayoutAction.REPLACE, PayoutAction.REISSUE, PayoutAction.WRITE_OFF);
+        assertThat(state.getPayout("recorded").getShardActionsList())
+                .containsExactly(PayoutAction.RESOLVE_AS_CANCELLED, PayoutAction.WRITE_OFF);
+        assertThat(state.getPayout("proven").getShardActionsList())
+                .containsExactly(PayoutAction.REPLACE, PayoutAction.REISSUE, PayoutAction.WRITE_OFF);
     }
 
     private void upgradeRules() {

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.state;
 
-import dev.payoutdb.core.proto.PayoutReturn;
 import static dev.payoutdb.server.node.state.TestRecords.applyBatch;
 import static dev.payoutdb.server.node.state.TestRecords.applyOutcome;
 import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
@@ -22,6 +21,7 @@ import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
@@ -79,7 +79,10 @@ class WagePropertyTest {
         DECLINED,
         PAID,
         PAID_TO_OTHER_ACCOUNT,
-        PAID_AFTER_DECLINE, RETURNED, DISHONORED }
+        PAID_AFTER_DECLINE,
+        RETURNED,
+        DISHONORED
+    }
 
     private final Set<String> coveredCases = new TreeSet<>();
     private KeyValueStore store;
@@ -118,7 +121,15 @@ class WagePropertyTest {
             assertThat(sumCounts(state.getOwedTotals())).as("seed=%d", seed).isEqualTo(owedCount);
         }
         assertThat(coveredCases)
-                .containsExactly("corrected run", "dishonor", "linked correction", "owed", "owed with conflict", "paid", "paid by reissue", "write-off");
+                .containsExactly(
+                        "corrected run",
+                        "dishonor",
+                        "linked correction",
+                        "owed",
+                        "owed with conflict",
+                        "paid",
+                        "paid by reissue",
+                        "write-off");
     }
 
     /** A resolution that the bank later contradicts leaves unneeded replacements, and rows that are paid twice. */
@@ -282,8 +293,10 @@ class WagePropertyTest {
                 replacePayout(key, key + "-corrected", staysInRun ? payRunId : otherPayRunId);
             } else if (choice < 80) {
                 resolvePayout(key);
-            } else if (choice < 86) { returnPayout(key);
-} else if (choice < 87) { dishonorReturn(key);
+            } else if (choice < 86) {
+                returnPayout(key);
+            } else if (choice < 87) {
+                dishonorReturn(key);
             } else if (choice < 92) {
                 writeOffPayout(key);
             } else if (choice < 96) {
@@ -366,7 +379,8 @@ class WagePropertyTest {
 
         /** The primary appends a return without an echo as a conflict if it has not seen the returned receipt. */
         private void returnPayout(String key) {
-            if (isReturnable(key)) { bankResults.put(key, BankResult.RETURNED);
+            if (isReturnable(key)) {
+                bankResults.put(key, BankResult.RETURNED);
                 Receipt returned = createReturn(key);
                 LogRecord.Builder record =
                         returned.getLacksAmount() && !PayoutReturns.hasReceipt(state.getPayout(key), "receipt")
@@ -380,17 +394,27 @@ class WagePropertyTest {
 
         /** The worker has the money again. The entry is read at once, because no rule can undo a replacement that was sent before. */
         private void dishonorReturn(String key) {
-            boolean isRepaid = isPaidByCheque || isPaidByCorrectedRun || !key.equals(keys.getLast()) || isReissueInFlight;
-            if (bankResults.get(key) == BankResult.RETURNED && state.getPayout(key).hasBankReturn() && !isRepaid) {
+            boolean isRepaid =
+                    isPaidByCheque || isPaidByCorrectedRun || !key.equals(keys.getLast()) || isReissueInFlight;
+            if (bankResults.get(key) == BankResult.RETURNED
+                    && state.getPayout(key).hasBankReturn()
+                    && !isRepaid) {
                 bankResults.put(key, BankResult.DISHONORED);
-                applyRecord(state, LogRecord.newBuilder().setPayoutReturn(PayoutReturn.newBuilder().setIdempotencyKey(key).setReceiptId("dishonor").setReturnedReceiptId("return")));
+                applyRecord(
+                        state,
+                        LogRecord.newBuilder()
+                                .setPayoutReturn(PayoutReturn.newBuilder()
+                                        .setIdempotencyKey(key)
+                                        .setReceiptId("dishonor")
+                                        .setReturnedReceiptId("return")));
                 coveredCases.add("dishonor");
             }
         }
 
         /** Returns whether only a conflicting receipt shows a payment, which is no proof. */
         private boolean hasDisputedPayment() {
-            return bankResults.containsValue(BankResult.PAID_AFTER_DECLINE) || bankResults.containsValue(BankResult.DISHONORED);
+            return bankResults.containsValue(BankResult.PAID_AFTER_DECLINE)
+                    || bankResults.containsValue(BankResult.DISHONORED);
         }
 
         private boolean isPaidByBank(String key) {

@@ -236,12 +236,9 @@ public final class LegacyRecordApplier {
         returnRepair.repairChain(idempotencyKey, stamp);
     }
 
-    /** Corrects the rows of all these rules, once in a shard's history. Only a later epoch calls this, before its first batch. */
-    public void repairRowsOnce(RecordStamp stamp) {
+    /** Corrects the rows of all these rules. The first later epoch calls this before its first batch. */
+    public void repairRows(RecordStamp stamp) {
         repairEarlierRowsOnce(stamp);
-        if (!rows.getHeader().getDishonorsRepaired()) {
-            rows.getHeader().setDishonorsRepaired(true);
-            returnRepair.repairDishonoredReturns(stamp);
-        }
+        returnRepair.repairDishonoredReturns(stamp);
     }
 }

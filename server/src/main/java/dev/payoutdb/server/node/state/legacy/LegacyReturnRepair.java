@@ -41,9 +41,12 @@ final class LegacyReturnRepair {
     }
 
     private void forEachUnfinishedKey(Consumer<String> action) {
-        List<BiFunction<Long, Integer, List<IndexEntry>>> scans = List.of(state::scanFailed, state::scanConflicts, state::scanPending, state::scanAwaitingReceipt);
+        List<BiFunction<Long, Integer, List<IndexEntry>>> scans =
+                List.of(state::scanFailed, state::scanConflicts, state::scanPending, state::scanAwaitingReceipt);
         for (BiFunction<Long, Integer, List<IndexEntry>> scan : scans) {
-            for (List<IndexEntry> entries = scan.apply(0L, SCAN_LIMIT); !entries.isEmpty(); entries = scan.apply(entries.getLast().position(), SCAN_LIMIT)) {
+            for (List<IndexEntry> entries = scan.apply(0L, SCAN_LIMIT);
+                    !entries.isEmpty();
+                    entries = scan.apply(entries.getLast().position(), SCAN_LIMIT)) {
                 entries.forEach(entry -> action.accept(entry.idempotencyKey()));
             }
         }
@@ -102,7 +105,9 @@ final class LegacyReturnRepair {
     void repairDishonoredReturns(RecordStamp stamp) {
         forEachUnfinishedKey(key -> forEachInChain(key, payout -> {
             String returnId = payout.getBankReturn().getReceiptId();
-            if (payout.hasBankReturn() && !returnId.equals(payout.getReceiptId()) && LegacyPayoutRules.findConflictIndex(payout, returnId) >= 0) {
+            if (payout.hasBankReturn()
+                    && !returnId.equals(payout.getReceiptId())
+                    && LegacyPayoutRules.findConflictIndex(payout, returnId) >= 0) {
                 results.revokeUncheckedReversals(payout, stamp);
             }
         }));

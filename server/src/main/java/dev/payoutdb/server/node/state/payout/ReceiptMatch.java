@@ -1,7 +1,7 @@
 package dev.payoutdb.server.node.state.payout;
 
-import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 
@@ -25,13 +25,17 @@ public enum ReceiptMatch {
     public static ReceiptMatch classify(StoredPayoutOrBuilder payout, Receipt entry) {
         boolean hasReceipt = !payout.getReceiptId().isEmpty();
         if (!entry.getInvalidReason().isEmpty()) {
-            return hasReceipt && payout.getReceiptId().equals(entry.getReceiptId()) && !entry.getMayBeReturn() ? INVALID_REPETITION : INVALID;
+            return hasReceipt && payout.getReceiptId().equals(entry.getReceiptId()) && !entry.getMayBeReturn()
+                    ? INVALID_REPETITION
+                    : INVALID;
         }
         if (!entry.getReturnedReceiptId().isEmpty()) {
             return RETURN;
         }
         if (!PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), entry)) {
-            return PaymentHash.isUndecidable(payout.getEvidence(), payout.getBody(), entry) ? UNDECIDABLE : OTHER_CONTENT;
+            return PaymentHash.isUndecidable(payout.getEvidence(), payout.getBody(), entry)
+                    ? UNDECIDABLE
+                    : OTHER_CONTENT;
         }
         if (!hasReceipt) {
             return FIRST;

@@ -130,7 +130,7 @@ public final class RecordApplier {
             case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
             case LEDGER_UPDATE -> {
                 // Every epoch has such a record before its first batch.
-                legacy.repairRowsOnce(stamp);
+                repairLegacyRowsOnce(stamp);
                 ledgers.applyUpdate(record.getLedgerUpdate(), stamp);
             }
             case OPERATOR_ACTION -> applyOperatorAction(record.getOperatorAction(), stamp);
@@ -204,6 +204,14 @@ public final class RecordApplier {
                             .setReissueIdempotencyKey(evidence.getReplaces())
                             .build(),
                     stamp);
+        }
+    }
+
+    private void repairLegacyRowsOnce(RecordStamp stamp) {
+        if (!rows.getHeader().getLegacyRowsRepaired()) {
+            rows.getHeader().setLegacyRowsRepaired(true);
+            legacy.repairRows(stamp);
+            replacements.reopenSettledChains(stamp);
         }
     }
 

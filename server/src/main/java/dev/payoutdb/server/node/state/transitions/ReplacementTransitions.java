@@ -5,8 +5,10 @@ import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.lifecycle.Decisions;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ReplacementRules;
@@ -15,10 +17,13 @@ import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Keeps each replacement in step with the payouts that it replaces. */
 final class ReplacementTransitions {
+    private static final int SCAN_LIMIT = 1_000;
+
     private final ShardState state;
     private final PayoutUpdater updater;
 
@@ -84,6 +89,33 @@ final class ReplacementTransitions {
                     .hasChanged()) {
                 updater.update(other, stamp, _ -> {});
             }
+        }
+    }
+
+    /**
+     * The rules before version 5 opened no conflict for a chain's second payment. The first one was a late receipt, whose conflict
+     * an operator has settled, so the recorded settlements name every such chain.
+     */
+    void reopenSettledChains(RecordStamp stamp) {
+        for (List<StoredOperatorAction> page = state.scanActions(0, SCAN_LIMIT);
+                !page.isEmpty();
+                page = state.scanActions(page.getLast().getPosition(), SCAN_LIMIT)) {
+            page.stream()
+                    .map(StoredOperatorAction::getAction)
+                    .filter(OperatorAction::hasSettleConflict)
+                    .forEach(action ->
+                            reopenIfPaidAfterReview(action.getSettleConflict().getIdempotencyKey(), stamp));
+        }
+    }
+
+    private void reopenIfPaidAfterReview(String settledKey, RecordStamp stamp) {
+        List<StoredPayoutOrBuilder> chain = listChain(settledKey);
+        if (chain.stream().noneMatch(StoredPayoutOrBuilder::getConflictOpen)) {
+            listPaidMembers(chain).stream()
+                    .max(Comparator.comparingLong(StoredPayoutOrBuilder::getVersion))
+                    .filter(newest -> !newest.hasConflictSettledBy())
+                    .ifPresent(newest ->
+                            openConflictIfPaidTwice(newest.getEvidence().getIdempotencyKey(), stamp));
         }
     }
 

@@ -81,6 +81,7 @@ final class ResultTransitions {
             PayoutEvent event = new PayoutEvent.ConflictSettled(operator, settlement.getReceiptsReversed());
             replacements.updateSuccessors(
                     updater.applyEvent(payout, event, stamp).after().chain().replacedBy(), stamp);
+            replacements.closeConflictsUnlessPaidTwice(settlement.getIdempotencyKey(), stamp);
         }
     }
 

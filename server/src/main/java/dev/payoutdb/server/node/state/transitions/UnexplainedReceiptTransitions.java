@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.state.transitions;
 
-import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -12,6 +11,7 @@ import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
+import dev.payoutdb.server.node.state.payout.ReceiptMatch;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 
 /** Applies what an unexplained receipt means for the payout with its key, whether that exists already or comes later. */
@@ -82,7 +82,8 @@ final class UnexplainedReceiptTransitions {
             return;
         }
         // A finding without an account is from a gateway's disk, which alone proves no payment.
-        boolean provesPayment = finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty();
+        boolean provesPayment =
+                finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty();
         switch (ReceiptMatch.classify(payout, receipt)) {
             case RETURN -> results.applyReturn(PayoutReturns.create(finding), stamp);
             case FIRST -> {
