@@ -186,6 +186,7 @@ public final class ExampleAdapter implements BankProvider {
         connection.setReadTimeout(TIMEOUT_MS);
         connection.setRequestProperty("Authorization", "Bearer " + config.token());
         connection.setRequestProperty("Connection", "close");
+        connection.setRequestProperty("Accept-Encoding", "identity");
         if (bodyLength > 0) {
             connection.setRequestProperty("Content-Type", "application/json");
             connection.setDoOutput(true);
@@ -216,7 +217,8 @@ public final class ExampleAdapter implements BankProvider {
      */
     private ReadResult.Page readReply(HttpURLConnection connection, String listField) throws IOException {
         try (InputStream input = connection.getInputStream()) {
-            ReadResult read = ProviderJson.decodeReceipts(input.readNBytes(MAX_REPLY_BYTES), listField);
+            byte[] body = input.readNBytes(MAX_REPLY_BYTES);
+            ReadResult read = ProviderJson.decodeReceipts(body, listField, false, config.includesDetails());
             if (!(read instanceof ReadResult.Page page) || connection.getResponseCode() != 200) {
                 throw new IOException("The reply with HTTP status " + connection.getResponseCode() + " is no page");
             }

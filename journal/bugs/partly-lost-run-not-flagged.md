@@ -20,6 +20,6 @@ That cause leaves `fully_paid` alone. Otherwise one payout that no program repea
 
 **Not covered.** A wholly lost run that gets only new rows, after the resume. Every record of its lost rows' run is in the lost range, and a receipt names no run.
 So the state equals that of next month's run beside a rebuilt payout that never had a run. Only a flag on every later run would cover it, and that would never end.
-`BackupIT.flagsAWhollyLostRunThatGetsOnlyNewRows` is expected to fail. A lost file of which the bank got no row leaves no trace at all.
+`BackupIT.flagsAWhollyLostRunThatGetsOnlyNewRows` passes only with [origin tags](../origin-tags.md). A lost file of which the bank got no row leaves no trace at all.
 
 **Tests.** `BackupIT.paysEveryoneOnceAcrossARestore` and `flagsARunThatHasLostAFurtherFile`.

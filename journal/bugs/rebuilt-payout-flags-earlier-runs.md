@@ -1,4 +1,4 @@
-# A rebuilt payout keeps every earlier run flagged (open)
+# A rebuilt payout keeps every earlier run flagged
 
 **Found by** a model, testing restores on real processes.
 
@@ -16,4 +16,4 @@ The refusal names a way out: without `--corrects`, too-late rows are still refus
 
 **Cost.** None.
 
-**Tests.** `LostOrdersTest.countsARebuiltReplacementAsUnclaimedUnlessItIsAReissue`, and `BackupIT.doesNotFlagARunThatTheBackupHasWhole`, which is expected to fail.
+**Tests.** `LostOrdersTest.countsARebuiltReplacementAsUnclaimedUnlessItIsAReissue`, and `BackupIT.doesNotFlagARunThatTheBackupHasWhole`, which passes with [origin tags](../origin-tags.md).

@@ -27,6 +27,7 @@ const ACTIONS_BY_CODE = {
   unpaid_payouts: () => createLink('#/owed', 'Review'),
   receipt_conflict: () => createLink('#/receipts', 'Review'),
   unexplained_receipts: () => createLink('#/receipts', 'Review'),
+  receipts_missing: () => createLink('#/receipts', 'Review'),
   outbox_paused: () => createResumeButton('Resume', store.shards),
   site_declared_lost: createSitesLink,
   witness_filling: createSitesLink,

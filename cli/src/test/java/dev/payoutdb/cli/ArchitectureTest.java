@@ -14,12 +14,14 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
 import dev.payoutdb.server.node.state.StateCaches;
 import dev.payoutdb.server.node.state.StateTables;
 import dev.payoutdb.server.node.state.store.PositionTable;
 import dev.payoutdb.server.node.state.store.RowTable;
+import dev.payoutdb.server.transport.NettyEventLoop;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.IdentityHashMap;
@@ -101,7 +103,12 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(
-                        "..cli.audit..", "..cli.csv..", "..cli.deployment..", "..cli.operator..", "..cli.pay..")
+                        "..cli.audit..",
+                        "..cli.bank..",
+                        "..cli.csv..",
+                        "..cli.deployment..",
+                        "..cli.operator..",
+                        "..cli.pay..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("dev.payoutdb.testbed..")
@@ -226,6 +233,22 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("dev.payoutdb.server..", "dev.payoutdb.storage..")
+                .check(CLASSES);
+    }
+
+    /** So the audit, which reads the bank through this package, shares the adapter with the gateway, and no rule about payouts. */
+    @Test
+    void bankAccessUsesOnlyTheAdapterInterface() {
+        noClasses()
+                .that()
+                .resideInAPackage("..cli.bank")
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("dev.payoutdb.server..", "dev.payoutdb.storage..")
+                        .and(DescribedPredicate.not(belongToAnyOf(
+                                BankProvider.class,
+                                BankProviderConfig.class,
+                                BankProviderFactory.class,
+                                NettyEventLoop.class))))
                 .check(CLASSES);
     }
 

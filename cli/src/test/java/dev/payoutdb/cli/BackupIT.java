@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
 class BackupIT extends AbstractCommandTest {
@@ -79,33 +78,32 @@ class BackupIT extends AbstractCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A wholly lost run looks like a new one", withExceptions = AssertionError.class)
-    void flagsAWhollyLostRunThatGetsOnlyNewRows() {
-        runSetUp(() -> {
-            startCluster(createOptions().setShardCount(2), "east", "west");
-            payAndRestoreEarlierBackup();
-            payIntoPartlyLostRun("new");
-            assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
-        });
+    void flagsAWhollyLostRunThatGetsOnlyNewRows() throws IOException {
+        startWithOriginEcho();
+        payAndRestoreEarlierBackup();
+        payIntoPartlyLostRun("new");
+        assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
 
         assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+
+        payLostFile();
+        assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Any rebuilt payout without a run flags every earlier run",
-            withExceptions = AssertionError.class)
-    void doesNotFlagARunThatTheBackupHasWhole() {
-        runSetUp(() -> {
-            startCluster(createOptions().setShardCount(2), "east");
-            runCommand(0, "pay", writePayroll(DESTINATION, "whole"), "--pay-run", "whole", "--wait");
-            awaitFollowers();
-            payAndRestoreEarlierBackup();
-        });
+    void doesNotFlagARunThatTheBackupHasWhole() throws IOException {
+        startWithOriginEcho();
+        runCommand(0, "pay", writePayroll(DESTINATION, "whole"), "--pay-run", "whole", "--wait");
+        awaitFollowers();
+        payAndRestoreEarlierBackup();
 
         assertThat(client.openSession().openPayRun("whole").getSummary().mayOmitPayouts())
                 .as("may_omit_payouts")
                 .isFalse();
+    }
+
+    private void startWithOriginEcho() {
+        startCluster(createOptions().setShardCount(2).putProviderSetting("echoes_origin", "true"), "east", "west");
     }
 
     @Test

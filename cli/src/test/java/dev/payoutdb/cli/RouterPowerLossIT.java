@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
-import dev.payoutdb.client.ProviderClient;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.Health;
@@ -61,10 +60,10 @@ class RouterPowerLossIT extends AbstractCommandTest {
         await().atMost(TIMEOUT)
                 .untilAsserted(() ->
                         assertThat(runCommand(0, "status", "--strict").output()).contains("OWED     0 payouts."));
-        try (ProviderClient bank =
-                new ProviderClient(new ClientOptions(List.of(URI.create(file.providerUrl())), file.providerToken()))) {
-            assertThat(bank.listReceipts(null).stream().map(receipt -> receipt.idempotencyKey()))
-                    .containsExactlyInAnyOrderElementsOf(keys);
-        }
+        assertThat(cluster.createProviderApi()
+                        .get("/v1/receipts?limit=10000")
+                        .requireSuccess()
+                        .findValuesAsText("idempotency_key"))
+                .containsExactlyInAnyOrderElementsOf(keys);
     }
 }

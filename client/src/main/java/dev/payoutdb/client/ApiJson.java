@@ -36,8 +36,7 @@ public final class ApiJson {
                     .addSerializer(Instant.class, ToStringSerializer.instance)
                     .addSerializer(LocalDate.class, ToStringSerializer.instance)
                     .addDeserializer(LocalDate.class, new DateDeserializer())
-                    .addDeserializer(Instant.class, new InstantDeserializer())
-                    .addDeserializer(ProviderClient.Receipt.class, new ReceiptDeserializer()))
+                    .addDeserializer(Instant.class, new InstantDeserializer()))
             .build();
 
     private ApiJson() {}

@@ -5,7 +5,7 @@ public final class PayoutdbClient implements AutoCloseable {
     private final RequestExecutor executor;
 
     public PayoutdbClient(ClientOptions options) {
-        executor = new RequestExecutor(options, Transport.ServerKind.ROUTER, (request, body) -> body);
+        executor = new RequestExecutor(options);
     }
 
     /** Opens a session that has seen nothing. This makes no request. */

@@ -23,11 +23,6 @@ final class ReplyReader {
     private static final long MAX_RETRY_AFTER_SECONDS = 999_999;
     private static final JavaType PROBLEM_TYPE = ApiJson.createType(Problem.class);
 
-    /** Rewrites the body of a 2xx reply before it is decoded. An exception makes the reply invalid. */
-    interface BodyFilter {
-        byte[] filterBody(ApiRequest request, byte[] body) throws IOException;
-    }
-
     private ReplyReader() {}
 
     static <T> Transport.Reply<T> readReply(
@@ -35,13 +30,12 @@ final class ReplyReader {
             HttpResponse<byte[]> response,
             boolean isAuthentic,
             Consumer<String> tokenListener,
-            BodyFilter bodyFilter,
             JavaType type) {
         int status = response.statusCode();
         Optional<String> token = response.headers().firstValue("Session-Token");
         T value;
         try {
-            value = status / 100 == 2 ? ApiJson.decode(bodyFilter.filterBody(request, response.body()), type) : null;
+            value = status / 100 == 2 ? ApiJson.decode(response.body(), type) : null;
         } catch (IOException error) {
             value = null;
         }

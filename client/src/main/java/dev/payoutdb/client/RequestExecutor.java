@@ -27,8 +27,8 @@ final class RequestExecutor implements AutoCloseable {
     private final int batchSize;
     private final BiConsumer<Problem, Duration> failureListener;
 
-    RequestExecutor(ClientOptions options, Transport.ServerKind serverKind, ReplyReader.BodyFilter bodyFilter) {
-        transport = new Transport(options, serverKind, bodyFilter);
+    RequestExecutor(ClientOptions options) {
+        transport = new Transport(options);
         retryPolicy = new RetryPolicy(options);
         batchSize = options.batchSize;
         failureListener = options.failureListener;

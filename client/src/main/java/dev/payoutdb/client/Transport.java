@@ -56,22 +56,14 @@ final class Transport implements AutoCloseable {
     private final Duration requestTimeout;
     private final boolean enforcesProxyDelay;
     private final HttpClient httpClient;
-    private final ServerKind serverKind;
-    private final ReplyReader.BodyFilter bodyFilter;
     private final RouterSelector selector;
     private final Map<String, CompletableFuture<?>> openAttempts = new ConcurrentHashMap<>();
     private volatile boolean isClosed;
 
-    enum ServerKind {
-        ROUTER,
-        /** A bank's API, which does not repeat the request's ID. */
-        PROVIDER
-    }
-
     /** The result of an attempt: {@code value} or {@code problem}. */
     record Reply<T>(@Nullable T value, @Nullable Problem problem, Duration retryAfter) {}
 
-    Transport(ClientOptions options, ServerKind serverKind, ReplyReader.BodyFilter bodyFilter) {
+    Transport(ClientOptions options) {
         // The JDK takes an empty value for true.
         String jdkRetry = System.getProperty(JDK_RETRY_PROPERTY, "false");
         if (jdkRetry.isEmpty() || Boolean.parseBoolean(jdkRetry)) {
@@ -81,8 +73,6 @@ final class Transport implements AutoCloseable {
         baseUrls = options.urls.stream()
                 .map(url -> url.toString().replaceAll("/+$", ""))
                 .toList();
-        this.serverKind = serverKind;
-        this.bodyFilter = bodyFilter;
         selector = new RouterSelector(baseUrls.size(), System::nanoTime);
         authorization = "Bearer " + options.token;
         requestTimeout = options.requestTimeout;
@@ -151,12 +141,7 @@ final class Transport implements AutoCloseable {
                 sentTokens,
                 HttpResponse.BodyHandlers.ofByteArray(),
                 response -> ReplyReader.readReply(
-                        request,
-                        response,
-                        isAuthentic(response.headers(), requestId),
-                        tokenListener,
-                        bodyFilter,
-                        type));
+                        request, response, isAuthentic(response.headers(), requestId), tokenListener, type));
     }
 
     private <B, T> Reply<T> sendAttempt(
@@ -279,9 +264,8 @@ final class Transport implements AutoCloseable {
         return Long.toHexString(ThreadLocalRandom.current().nextLong());
     }
 
-    private boolean isAuthentic(HttpHeaders headers, String requestId) {
-        return serverKind == ServerKind.PROVIDER
-                || headers.allValues(REPLY_TO_HEADER).contains(requestId);
+    private static boolean isAuthentic(HttpHeaders headers, String requestId) {
+        return headers.allValues(REPLY_TO_HEADER).contains(requestId);
     }
 
     private static <T> Reply<T> createFailure(String code, String detail, Outcome outcome) {

@@ -426,27 +426,6 @@ class PayoutdbClientTest {
         }
     }
 
-    @Test
-    void endsProviderLogAtRepeatedCursor() {
-        Reply page = new Reply(200, "{\"data\": [], \"next_cursor\": \"r20\"}", "", false);
-        replies.addAll(List.of(page, page));
-        try (ProviderClient provider = new ProviderClient(options)) {
-            assertThat(provider.listReceipts(null).stream()).isEmpty();
-        }
-        assertThat(bodies).hasSize(2);
-    }
-
-    @Test
-    void sendsReceiptIdOnlyForFirstPageOfProviderLog() {
-        Reply page = new Reply(200, "{\"data\": [], \"next_cursor\": \"r20\"}", "", false);
-        replies.addAll(List.of(page, page));
-        try (ProviderClient provider = new ProviderClient(options)) {
-            assertThat(provider.listReceipts("10").stream()).isEmpty();
-        }
-        assertThat(targets.getFirst()).contains("after=10").doesNotContain("cursor=");
-        assertThat(targets.getLast()).contains("cursor=r20").doesNotContain("after=");
-    }
-
     private static Reply createBatchReply(String payout) {
         return new Reply(200, "{\"results\": [{\"payout\": %s}]}".formatted(payout), "t");
     }

@@ -152,6 +152,9 @@ public final class Simulation {
     }
 
     private void run() {
+        if (random.nextBoolean()) {
+            cluster.getBank().stateOriginEcho(true);
+        }
         cluster.healAll();
         routine.setResolving(random.drawChance(0.3));
         routine.start();

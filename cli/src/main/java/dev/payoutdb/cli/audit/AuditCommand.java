@@ -3,6 +3,7 @@ package dev.payoutdb.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import dev.payoutdb.cli.bank.BankReader;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.LocalClusterAccess;
 import dev.payoutdb.cli.support.OperatorCommand;
@@ -13,10 +14,8 @@ import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.cli.support.TimeRangeOptions;
-import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
-import dev.payoutdb.client.ProviderClient;
 import dev.payoutdb.client.model.TimeRange;
 import dev.payoutdb.core.text.CsvCells;
 import java.io.IOException;
@@ -27,11 +26,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,6 +52,12 @@ public final class AuditCommand extends OperatorCommand {
             paramLabel = "F",
             description = "Read the provider's token from this file.")
     private @Nullable Path providerTokenFile;
+
+    @Option(
+            names = "--adapter",
+            paramLabel = "NAME",
+            description = "The bank adapter that reads the providers. Default: ${DEFAULT-VALUE}.")
+    private String adapterName = BankReader.DEFAULT_ADAPTER;
 
     @Option(
             names = "--retired-provider",
@@ -102,23 +105,12 @@ public final class AuditCommand extends OperatorCommand {
             throws IOException, InterruptedException {
         checkUsage(settleTimeoutSeconds >= 0, "--settle-timeout must be at least 0");
         TimeRange range = times.getRange();
-        ClientOptions providerOptions = createProviderOptions();
         AuditReport report;
         try (Closer closer = Closer.create();
-                ProviderClient provider = new ProviderClient(providerOptions, ProviderReplies::repairReply);
                 PendingFile reportFile = reportPath == null ? null : new PendingFile(reportPath)) {
-            List<ProviderClient> providers = new ArrayList<>(List.of(provider));
-            for (Map.Entry<URI, Path> retired : tokenFilesByRetiredUrl.entrySet()) {
-                ProviderClient retiredProvider = new ProviderClient(
-                        configureRetries(new ClientOptions(
-                                        List.of(retired.getKey()),
-                                        Files.readString(retired.getValue()).strip()))
-                                .setCaFile(providerCaFile),
-                        ProviderReplies::repairReply);
-                closer.register(retiredProvider::close);
-                providers.add(retiredProvider);
-            }
-            verifyDistinctLogs(providers);
+            List<BankReader> readers = openBanks(closer, terminal);
+            List<BankLog> providers = readers.stream().map(BankLog::new).toList();
+            verifyDistinctBanks(readers, providers);
             report = runAudit(
                     new HttpAuditSources(client, providers, new ForeignReceipts(operator)),
                     range,
@@ -132,23 +124,20 @@ public final class AuditCommand extends OperatorCommand {
         return report.balanced() ? ExitCodes.OK : ExitCodes.ATTENTION;
     }
 
-    /**
-     * Refuses two URLs of one bank, whose receipts would all count twice. Two banks may give equal IDs to two payments of a key, so only
-     * a receipt with a time identifies a log.
-     */
-    private void verifyDistinctLogs(List<ProviderClient> providers) {
-        if (providers.size() == 1) {
-            return;
-        }
-        Set<ProviderClient.Receipt> firstReceipts = new HashSet<>();
-        for (ProviderClient provider : providers) {
-            provider.listReceipts(null)
-                    .findFirst()
-                    .filter(receipt -> receipt.findReceivedAt().isPresent())
-                    .ifPresent(receipt -> checkUsage(
-                            firstReceipts.add(receipt),
-                            "Two providers have the same log, which begins with receipt %s of %s. Give each bank once: --retired-provider takes no URL of same_bank_urls."
-                                    .formatted(receipt.receiptId(), receipt.receivedAt())));
+    /** Refuses two URLs of one bank, whose receipts would all count twice. */
+    private void verifyDistinctBanks(List<BankReader> readers, List<BankLog> providers) {
+        List<BankLog.Identity> identities = providers.size() == 1
+                ? List.of()
+                : providers.stream().map(BankLog::readIdentity).toList();
+        for (int second = 1; second < identities.size(); second++) {
+            for (int first = 0; first < second; first++) {
+                checkUsage(
+                        !identities.get(first).mayBeSameBank(identities.get(second)),
+                        "%s and %s have the same log: they name the same account, or begin with the same receipts. Give each bank once: --retired-provider takes no URL of same_bank_urls. If they are two banks, both have paid these receipts."
+                                .formatted(
+                                        readers.get(first).getUrl(),
+                                        readers.get(second).getUrl()));
+            }
         }
     }
 
@@ -181,19 +170,34 @@ public final class AuditCommand extends OperatorCommand {
         }
     }
 
-    private ClientOptions createProviderOptions() throws IOException {
-        ClientOptions options;
+    /** Returns the readers of the current bank and the retired ones, which {@code closer} closes. */
+    private List<BankReader> openBanks(Closer closer, Terminal terminal) throws IOException {
+        List<Map.Entry<URI, String>> tokensByUrl = new ArrayList<>();
         if (providerUrl != null) {
-            options = new ClientOptions(
-                    List.of(providerUrl),
-                    readToken(providerTokenFile, "--provider-token-file", "PAYOUTDB_PROVIDER_TOKEN"));
+            tokensByUrl.add(Map.entry(
+                    providerUrl, readToken(providerTokenFile, "--provider-token-file", "PAYOUTDB_PROVIDER_TOKEN")));
         } else {
             LocalClusterAccess cluster = readClusterFile();
             checkUsage(cluster != null, "--url needs --provider-url");
-            options = new ClientOptions(
-                    List.of(URI.create(requireNonNull(cluster).providerUrl())), cluster.providerToken());
+            tokensByUrl.add(Map.entry(URI.create(requireNonNull(cluster).providerUrl()), cluster.providerToken()));
         }
-        return configureRetries(options.setCaFile(providerCaFile));
+        for (Map.Entry<URI, Path> retired : tokenFilesByRetiredUrl.entrySet()) {
+            tokensByUrl.add(Map.entry(
+                    retired.getKey(), Files.readString(retired.getValue()).strip()));
+        }
+        BankReader.Options options = new BankReader.Options(
+                adapterName,
+                providerCaFile == null ? "" : Files.readString(providerCaFile),
+                getRetryTimeout(),
+                createFailureListener(),
+                terminal);
+        List<BankReader> readers = new ArrayList<>();
+        for (Map.Entry<URI, String> bank : tokensByUrl) {
+            BankReader reader = new BankReader(bank.getKey(), bank.getValue(), options);
+            closer.register(reader::close);
+            readers.add(reader);
+        }
+        return readers;
     }
 
     private static void writeLine(@Nullable PendingFile file, String line) {

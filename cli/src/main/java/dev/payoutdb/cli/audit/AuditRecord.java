@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.payoutdb.cli.support.SpillFile;
 import dev.payoutdb.cli.support.Text;
-import dev.payoutdb.client.ProviderClient;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutState;
 import java.io.DataInput;
@@ -103,7 +102,7 @@ record AuditRecord(
                 "");
     }
 
-    static AuditRecord fromReceipt(ProviderClient.Receipt receipt, int providerIndex) {
+    static AuditRecord fromReceipt(BankEntry receipt, int providerIndex) {
         return new AuditRecord(
                 true,
                 receipt.idempotencyKey(),
@@ -135,7 +134,7 @@ record AuditRecord(
     }
 
     boolean hasUnknownAmount() {
-        return amountMinor == ProviderClient.Receipt.UNKNOWN_AMOUNT;
+        return amountMinor == BankEntry.UNKNOWN_AMOUNT;
     }
 
     boolean isClosedUnpaid() {

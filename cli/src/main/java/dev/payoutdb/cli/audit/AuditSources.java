@@ -3,7 +3,6 @@ package dev.payoutdb.cli.audit;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The two sides of an audit. Every method is called from several threads. */
 interface AuditSources {
@@ -20,8 +19,8 @@ interface AuditSources {
         return 1;
     }
 
-    /** Reads one provider's log in order, after {@code afterReceiptId} or from its start, to its present end. */
-    void scanReceipts(int providerIndex, @Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer);
+    /** Reads one provider's log to its present end, without the entries that an earlier call has read. */
+    void scanReceipts(int providerIndex, Consumer<List<AuditRecord>> pageConsumer);
 
     /** Returns the current payouts of {@code keys}, and omits the keys that are proven absent. */
     List<AuditRecord> lookUpPayouts(List<String> keys);

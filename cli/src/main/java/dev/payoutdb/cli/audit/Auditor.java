@@ -16,11 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Joins all payouts with all receipts by key, through hash partitions on disk.
@@ -37,30 +34,14 @@ final class Auditor {
     private final AuditSources sources;
     private final Duration settleTimeout;
     private final SpillPartitions<AuditRecord> partitions;
-    private final List<LogCursor> cursors;
 
     /** The invalid receipts without a usable key that some partition has. A lookup of any partition can return them again. */
     private final Set<AuditRecord> unattributedReceipts = ConcurrentHashMap.newKeySet();
-
-    /** How far one provider's log has been read. */
-    private static final class LogCursor {
-        final int providerIndex;
-        volatile @Nullable String lastReceiptId;
-        /** The invalid receipts without an ID at the end of the log, which the next scan lists again. */
-        final AtomicInteger countAfterLastReceiptId = new AtomicInteger();
-
-        LogCursor(int providerIndex) {
-            this.providerIndex = providerIndex;
-        }
-    }
 
     Auditor(AuditSources sources, Duration settleTimeout, SpillPartitions<AuditRecord> partitions) {
         this.sources = sources;
         this.settleTimeout = settleTimeout;
         this.partitions = partitions;
-        cursors = IntStream.range(0, sources.getProviderCount())
-                .mapToObj(LogCursor::new)
-                .toList();
     }
 
     /** Copies both sides into the partitions. */
@@ -71,34 +52,23 @@ final class Auditor {
         };
         Tasks.runAll(List.of(true, false), 2, isReceiptScan -> {
             if (isReceiptScan) {
-                cursors.forEach(cursor -> scanFurtherReceipts(cursor, pageConsumer));
+                scanFurtherReceipts(pageConsumer);
             } else {
                 sources.scanPayouts(pageConsumer);
             }
             return isReceiptScan;
         });
         // The payouts that were paid during the shards' scans have their receipts at the end of the log.
-        cursors.forEach(cursor -> scanFurtherReceipts(cursor, pageConsumer));
+        scanFurtherReceipts(pageConsumer);
     }
 
-    private void scanFurtherReceipts(LogCursor cursor, Consumer<List<AuditRecord>> pageConsumer) {
-        AtomicInteger repeatedCount = new AtomicInteger(cursor.countAfterLastReceiptId.getAndSet(0));
-        sources.scanReceipts(cursor.providerIndex, cursor.lastReceiptId, page -> {
-            int skippedCount = Math.min(page.size(), repeatedCount.get());
-            repeatedCount.addAndGet(-skippedCount);
-            pageConsumer.accept(page.subList(skippedCount, page.size()));
-            for (AuditRecord receipt : page) {
-                if (receipt.key().isEmpty()) {
-                    unattributedReceipts.add(receipt);
-                }
-                if (receipt.receiptId().isEmpty()) {
-                    cursor.countAfterLastReceiptId.incrementAndGet();
-                } else {
-                    cursor.lastReceiptId = receipt.receiptId();
-                    cursor.countAfterLastReceiptId.set(0);
-                }
-            }
-        });
+    private void scanFurtherReceipts(Consumer<List<AuditRecord>> pageConsumer) {
+        for (int providerIndex = 0; providerIndex < sources.getProviderCount(); providerIndex++) {
+            sources.scanReceipts(providerIndex, page -> {
+                pageConsumer.accept(page);
+                page.stream().filter(receipt -> receipt.key().isEmpty()).forEach(unattributedReceipts::add);
+            });
+        }
     }
 
     AuditReport compareRecords(Consumer<Finding> findingListener, Progress progress)

@@ -2,7 +2,6 @@ package dev.payoutdb.cli.audit;
 
 import com.google.common.hash.Hashing;
 import dev.payoutdb.client.OperatorClient;
-import dev.payoutdb.client.ProviderClient;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
@@ -23,12 +22,14 @@ final class ForeignReceipts {
                 .forEach(receipt -> acceptedHashes.add(computeHash(receipt.idempotencyKey(), receipt.receiptId())));
     }
 
-    boolean contains(ProviderClient.Receipt receipt) {
+    boolean contains(BankEntry receipt) {
         return keyPrefixes.stream().anyMatch(receipt.idempotencyKey()::startsWith)
                 || (!acceptedHashes.isEmpty()
                         && acceptedHashes.contains(computeHash(
                                 receipt.idempotencyKey(),
-                                receipt.isReturn() ? receipt.returnedReceiptId() : receipt.receiptId())));
+                                receipt.returnedReceiptId().isEmpty()
+                                        ? receipt.receiptId()
+                                        : receipt.returnedReceiptId())));
     }
 
     private static long computeHash(@Nullable String key, @Nullable String receiptId) {

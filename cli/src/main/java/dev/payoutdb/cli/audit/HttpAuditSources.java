@@ -1,12 +1,12 @@
 package dev.payoutdb.cli.audit;
 
+import dev.payoutdb.cli.bank.BankReader;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.Listing;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutScan;
 import dev.payoutdb.client.PayoutdbClient;
-import dev.payoutdb.client.ProviderClient;
 import dev.payoutdb.client.model.TimeRange;
 import java.io.IOException;
 import java.time.Instant;
@@ -14,16 +14,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the routers and the {@code providers}, of which each has the element of {@code keylessReturns} with its index. */
 record HttpAuditSources(
         PayoutdbClient client,
-        List<ProviderClient> providers,
+        List<BankLog> providers,
         ForeignReceipts foreignReceipts,
         List<KeylessReturns> keylessReturns)
         implements AuditSources {
-    HttpAuditSources(PayoutdbClient client, List<ProviderClient> providers, ForeignReceipts foreignReceipts) {
+    HttpAuditSources(PayoutdbClient client, List<BankLog> providers, ForeignReceipts foreignReceipts) {
         this(
                 client,
                 providers,
@@ -97,15 +96,14 @@ record HttpAuditSources(
     }
 
     @Override
-    public void scanReceipts(
-            int providerIndex, @Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
-        providers
-                .get(providerIndex)
-                .listReceipts(afterReceiptId)
-                .forEachPage(Listing.MAX_PAGE_SIZE, page -> pageConsumer.accept(convertReceipts(providerIndex, page)));
+    public void scanReceipts(int providerIndex, Consumer<List<AuditRecord>> pageConsumer) {
+        providers.get(providerIndex).scanFurtherEntries(BankReader.Position.START, page -> {
+            pageConsumer.accept(convertReceipts(providerIndex, page));
+            return true;
+        });
     }
 
-    List<AuditRecord> convertReceipts(int providerIndex, List<ProviderClient.Receipt> receipts) {
+    List<AuditRecord> convertReceipts(int providerIndex, List<BankEntry> receipts) {
         return receipts.stream()
                 .filter(receipt -> !keylessReturns.get(providerIndex).coverIfKeyless(receipt)
                         && !foreignReceipts.contains(receipt))
@@ -140,7 +138,7 @@ record HttpAuditSources(
     public List<AuditRecord> lookUpReceipts(List<String> keys) {
         return IntStream.range(0, providers.size())
                 .boxed()
-                .flatMap(index -> providers.get(index).lookUpReceipts(keys).stream()
+                .flatMap(index -> providers.get(index).lookUpEntries(keys).stream()
                         .filter(receipt -> !keylessReturns.get(index).addIfKeyless(receipt))
                         .map(receipt -> AuditRecord.fromReceipt(receipt, index)))
                 .toList();

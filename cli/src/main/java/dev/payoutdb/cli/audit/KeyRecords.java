@@ -50,7 +50,7 @@ final class KeyRecords {
 
     /** Adds a receipt from a lookup, unless the scan or an earlier lookup has found it. */
     void addIfAbsent(AuditRecord receipt) {
-        if (receipt.isReturn() || !(receipt.isValid() ? receipts : invalidReceipts).contains(receipt)) {
+        if (!(receipt.isValid() ? receipts : invalidReceipts).contains(receipt)) {
             add(receipt);
         }
     }
@@ -165,7 +165,9 @@ final class KeyRecords {
         // An entry beside broken JSON can be invalid in the log, and valid in a lookup.
         List<AuditRecord> arrivals = new ArrayList<>(receipts);
         for (AuditRecord invalid : invalidReceipts) {
-            if (receipts.stream().noneMatch(receipt -> receipt.receiptId().equals(invalid.receiptId()))) {
+            if (!invalid.isReturn()
+                    && receipts.stream()
+                            .noneMatch(receipt -> receipt.receiptId().equals(invalid.receiptId()))) {
                 arrivals.add(invalid);
             }
         }

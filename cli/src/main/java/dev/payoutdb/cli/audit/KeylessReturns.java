@@ -3,7 +3,6 @@ package dev.payoutdb.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import dev.payoutdb.client.ProviderClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,7 @@ import java.util.stream.Stream;
 
 /** One provider's returns that name only the returned receipt, and that neither a join nor a lookup by key can find. It is thread-safe. */
 final class KeylessReturns {
-    private final ProviderClient provider;
+    private final BankLog provider;
     private final int providerIndex;
     private final Map<String, List<AuditRecord>> returnsByReturnedId = new ConcurrentHashMap<>();
 
@@ -25,13 +24,13 @@ final class KeylessReturns {
     private final Set<String> joinedIds = ConcurrentHashMap.newKeySet();
     private boolean hasScannedLog;
 
-    KeylessReturns(ProviderClient provider, int providerIndex) {
+    KeylessReturns(BankLog provider, int providerIndex) {
         this.provider = provider;
         this.providerIndex = providerIndex;
     }
 
     /** As {@link #addIfKeyless}, for a receipt that the audit must account for. */
-    boolean coverIfKeyless(ProviderClient.Receipt receipt) {
+    boolean coverIfKeyless(BankEntry receipt) {
         boolean isKeyless = addIfKeyless(receipt);
         if (isKeyless) {
             coveredIds.add(receipt.returnedReceiptId());
@@ -43,11 +42,11 @@ final class KeylessReturns {
      * Returns the returned receipt of each covered return that no key has taken, or the return itself if the log lacks that receipt.
      * It omits the receipts that {@code isForeign} accepts, and reads the whole log if there is such a return.
      */
-    List<AuditRecord> listUnjoinedRecords(Predicate<ProviderClient.Receipt> isForeign) {
+    List<AuditRecord> listUnjoinedRecords(Predicate<BankEntry> isForeign) {
         Set<String> openIds = new TreeSet<>(Sets.difference(coveredIds, joinedIds));
         List<AuditRecord> records = new ArrayList<>();
         if (!openIds.isEmpty()) {
-            provider.listReceipts(null).stream().forEach(receipt -> {
+            provider.scanAllEntries(receipt -> {
                 if (receipt.invalidReason().isEmpty()
                         && !receipt.isReturn()
                         && openIds.remove(receipt.receiptId())
@@ -61,8 +60,10 @@ final class KeylessReturns {
     }
 
     /** Returns whether {@code receipt} is such a return, and keeps it if so. */
-    boolean addIfKeyless(ProviderClient.Receipt receipt) {
-        boolean isKeyless = receipt.isReturn() && receipt.idempotencyKey().isEmpty();
+    boolean addIfKeyless(BankEntry receipt) {
+        boolean isKeyless = receipt.isReturn()
+                && receipt.invalidReason().isEmpty()
+                && receipt.idempotencyKey().isEmpty();
         if (isKeyless) {
             returnsByReturnedId.merge(
                     receipt.returnedReceiptId(),
@@ -77,7 +78,7 @@ final class KeylessReturns {
     /** Reads the whole log, at most once. */
     synchronized void scanLog() {
         if (!hasScannedLog) {
-            provider.listReceipts(null).stream().forEach(this::addIfKeyless);
+            provider.scanAllEntries(this::addIfKeyless);
             hasScannedLog = true;
         }
     }

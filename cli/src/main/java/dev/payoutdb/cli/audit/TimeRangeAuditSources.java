@@ -1,10 +1,9 @@
 package dev.payoutdb.cli.audit;
 
-import dev.payoutdb.client.Listing;
+import static java.util.Objects.requireNonNull;
+
+import dev.payoutdb.cli.bank.BankReader;
 import dev.payoutdb.client.OperatorClient;
-import dev.payoutdb.client.ProviderClient;
-import dev.payoutdb.client.ProviderClient.Receipt;
-import dev.payoutdb.client.model.Page;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.TimeRange;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Scans only the payouts that were created in {@code range}, and the receipts that the provider logged in it. Unless
@@ -39,30 +37,22 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
     }
 
     @Override
-    public void scanReceipts(
-            int providerIndex, @Nullable String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
-        ProviderClient provider = all.providers().get(providerIndex);
-        Listing<Receipt> log = provider.listReceipts(
-                afterReceiptId == null && isLogOrdered ? findEarlierReceiptId(provider) : afterReceiptId);
-        String cursor = null;
-        do {
-            Page<Receipt> page = log.getPage(cursor, Listing.MAX_PAGE_SIZE);
+    public void scanReceipts(int providerIndex, Consumer<List<AuditRecord>> pageConsumer) {
+        BankLog provider = all.providers().get(providerIndex);
+        String earlierReceiptId = isLogOrdered && !provider.hasBeenScanned() ? findEarlierReceiptId(provider) : "";
+        provider.scanFurtherEntries(new BankReader.Position("", earlierReceiptId), page -> {
             pageConsumer.accept(all.convertReceipts(
                     providerIndex,
-                    page.data().stream()
+                    page.stream()
                             .filter(receipt -> receipt.findReceivedAt()
                                     .map(range::contains)
                                     .orElse(true))
                             .toList()));
-            cursor = isLogOrdered
-                            && !page.data().isEmpty()
-                            && page.data().stream().allMatch(this::isAfterRange)
-                    ? null
-                    : page.nextCursor();
-        } while (cursor != null);
+            return !isLogOrdered || page.isEmpty() || !page.stream().allMatch(this::isAfterRange);
+        });
     }
 
-    private boolean isAfterRange(Receipt receipt) {
+    private boolean isAfterRange(BankEntry receipt) {
         Instant end = range.before();
         return end != null
                 && receipt.findReceivedAt()
@@ -71,17 +61,17 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
     }
 
     /**
-     * Returns the ID of a receipt from shortly before the range, or null to read the log from its start. The provider's API
+     * Returns the ID of a receipt from shortly before the range, or an empty string to read the log from its start. The provider's API
      * cannot seek by time, so this takes the receipt of an earlier payout, and checks its time by the provider's own clock.
      */
-    private @Nullable String findEarlierReceiptId(ProviderClient provider) {
+    private String findEarlierReceiptId(BankLog provider) {
         Instant start = range.since();
         if (start == null) {
-            return null;
+            return "";
         }
         OperatorClient operator = all.client().createOperatorClient();
         Instant limit = start.minus(LOG_ORDER_TOLERANCE);
-        String receiptId = null;
+        String receiptId = "";
         Instant low = Instant.EPOCH;
         Instant high = limit;
         for (Instant middle = low;
@@ -91,7 +81,7 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
                     .findFirst()
                     .filter(found -> found.receiptId() != null && wasReceivedBefore(provider, found, limit));
             if (payout.isPresent()) {
-                receiptId = payout.get().receiptId();
+                receiptId = requireNonNull(payout.get().receiptId());
                 low = payout.get().createdAt();
             } else {
                 high = middle;
@@ -100,8 +90,8 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
         return receiptId;
     }
 
-    private boolean wasReceivedBefore(ProviderClient provider, Payout payout, Instant limit) {
-        return provider.lookUpReceipts(List.of(payout.idempotencyKey())).stream()
+    private boolean wasReceivedBefore(BankLog provider, Payout payout, Instant limit) {
+        return provider.lookUpEntries(List.of(payout.idempotencyKey())).stream()
                 .anyMatch(receipt -> receipt.receiptId().equals(payout.receiptId())
                         && receipt.findReceivedAt().filter(limit::isAfter).isPresent());
     }

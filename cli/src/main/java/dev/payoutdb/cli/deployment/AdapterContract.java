@@ -3,10 +3,10 @@ package dev.payoutdb.cli.deployment;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
+import dev.payoutdb.cli.bank.BlockingAdapter;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
@@ -16,16 +16,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Checks an adapter and its bank against what the gateway relies on. A violation is a {@link VerifyException}. */
-record AdapterContract(BankProvider adapter, EventLoop loop, Duration timeout) {
+record AdapterContract(BlockingAdapter adapter, Duration timeout) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final String ORIGIN = "0123456789abcdef0123456789abcdef0123";
     private static final String UNKNOWN_CURSOR = "payoutdb-unknown-cursor";
 
-    /** Pays {@code request} once, and tells {@code onPassed} about each rule that holds. */
+    /** {@code matchIndex} is the index of the last of {@code receipts} among the entries. {@code lastCursor} led to the last page. */
+    private record LogScan(List<Receipt> receipts, long matchIndex, long entryCount, String lastCursor) {}
+
+    /** Pays {@code request} and two copies with other keys, and tells {@code onPassed} about each rule that holds. */
     void verifyRules(PayoutRequest request, Consumer<String> onPassed) throws Exception {
         String key = request.getIdempotencyKey();
         String lateKey = key.substring(0, key.length() - 1) + "-";
@@ -44,29 +47,62 @@ record AdapterContract(BankProvider adapter, EventLoop loop, Duration timeout) {
 
         verifySource(
                 "The lookup",
-                () -> readPage(onResult -> adapter.lookUpReceipts(List.of(key), onResult))
+                () -> readPage((bank, onResult) -> bank.lookUpReceipts(List.of(key), onResult))
                         .receipts(),
                 request,
                 receiptId);
         verify(
-                readPage(onResult -> adapter.lookUpReceipts(List.of(lateKey), onResult))
+                readPage((bank, onResult) -> bank.lookUpReceipts(List.of(lateKey), onResult))
                         .receipts()
                         .isEmpty(),
                 "The lookup has a receipt for a key that was never sent");
         onPassed.accept("A lookup returns that receipt once, and none for an unsent key");
 
-        verifySource("The log", () -> readLog(Set.of(key, lateKey)), request, receiptId);
+        verifySource("The log", () -> scanLog("", Set.of(key, lateKey)).receipts(), request, receiptId);
         onPassed.accept("The log ends, and has that receipt once");
+
+        boolean echoesOrigins = adapter.callAdapter((bank, onResult) -> onResult.accept(bank.echoesOrigins()));
+        // With one key below the first and one above it, a log that is sorted by key fails in either direction.
+        for (String prefix : List.of("0", "z")) {
+            verifyLogGrowsAtEnd(request.toBuilder()
+                    .setOrigin(echoesOrigins ? ORIGIN : "")
+                    .setIdempotencyKey(prefix + key.substring(1))
+                    .build());
+        }
+        onPassed.accept("The log is oldest first, and a stored cursor leads to each new receipt");
 
         verifyUnknownCursor();
         onPassed.accept("An unknown cursor makes the log start again");
     }
 
+    /** The cluster reads on from a stored cursor, so it would miss a receipt that appears before that. */
+    private void verifyLogGrowsAtEnd(PayoutRequest request) throws Exception {
+        Set<String> keys = Set.of(request.getIdempotencyKey());
+        LogScan before = scanLog("", keys);
+        SubmitResult result = submitPayout(request, timeout);
+        verify(result instanceof SubmitResult.Answered, "A submission must give Answered, and gave %s", result);
+        waitUntil(() -> !scanLog("", keys).receipts().isEmpty(), "The log has no receipt");
+        LogScan after = scanLog("", keys);
+        verify(
+                after.receipts().getFirst().getOrigin().equalsIgnoreCase(request.getOrigin()),
+                "The bank states that it echoes origins, and its log lacks origin=%s",
+                request.getOrigin());
+        long index = after.matchIndex();
+        verify(
+                index >= before.entryCount(),
+                "The log must be oldest first, but a new receipt has index=%s, before some of the %s earlier entries",
+                index,
+                before.entryCount());
+        verify(
+                !scanLog(before.lastCursor(), keys).receipts().isEmpty(),
+                "A read from the cursor of the log's last page must reach later receipts, and did not");
+    }
+
     /** Any other failure would block the log for ever once a cursor expires, and any other page would skip receipts. */
     private void verifyUnknownCursor() throws Exception {
         List<Receipt> firstReceipts =
-                readPage(onResult -> adapter.readReceiptLog("", onResult)).receipts();
-        ReadResult result = readAfterThrottling(onResult -> adapter.readReceiptLog(UNKNOWN_CURSOR, onResult));
+                readPage((bank, onResult) -> bank.readReceiptLog("", onResult)).receipts();
+        ReadResult result = readAfterThrottling((bank, onResult) -> bank.readReceiptLog(UNKNOWN_CURSOR, onResult));
         boolean restartsLog = result instanceof ReadResult.Page page
                 && !page.receipts().isEmpty()
                 && firstReceipts.indexOf(page.receipts().getFirst()) == 0;
@@ -108,46 +144,50 @@ record AdapterContract(BankProvider adapter, EventLoop loop, Duration timeout) {
 
     private SubmitResult submitPayout(PayoutRequest request, Duration deadlineDelay) throws Exception {
         waitUntil(
-                () -> this.<Boolean>callAdapter(onResult -> onResult.accept(adapter.isReady())),
+                () -> adapter.<Boolean>callAdapter((bank, onResult) -> onResult.accept(bank.isReady())),
                 "The adapter is not ready");
-        return callAdapter(onResult ->
-                adapter.submit(List.of(request.toByteString()), loop.nanoTime() + deadlineDelay.toNanos(), onResult));
+        return adapter.callAdapter((bank, onResult) -> bank.submit(
+                List.of(request.toByteString()), adapter.getNanoTime() + deadlineDelay.toNanos(), onResult));
     }
 
-    private List<Receipt> readLog(Set<String> keys) throws Exception {
+    /** Reads the log from {@code startCursor} to its end, and keeps the receipts of {@code keys}. */
+    private LogScan scanLog(String startCursor, Set<String> keys) throws Exception {
         List<Receipt> receipts = new ArrayList<>();
         Set<String> visitedCursors = new HashSet<>();
-        String nextCursor = "";
-        while (visitedCursors.add(nextCursor)) {
+        long entryCount = 0;
+        long matchIndex = -1;
+        String lastCursor;
+        String nextCursor = startCursor;
+        do {
             String cursor = nextCursor;
-            ReadResult.Page page = readPage(onResult -> adapter.readReceiptLog(cursor, onResult));
-            page.receipts().stream()
-                    .filter(receipt -> keys.contains(receipt.getIdempotencyKey()))
-                    .forEach(receipts::add);
+            visitedCursors.add(cursor);
+            ReadResult.Page page = readPage((bank, onResult) -> bank.readReceiptLog(cursor, onResult));
+            for (Receipt receipt : page.receipts()) {
+                if (keys.contains(receipt.getIdempotencyKey())) {
+                    receipts.add(receipt);
+                    matchIndex = entryCount;
+                }
+                entryCount++;
+            }
+            lastCursor = cursor;
             nextCursor = page.nextCursor();
-        }
-        return receipts;
+        } while (!nextCursor.isEmpty() && !visitedCursors.contains(nextCursor));
+        return new LogScan(receipts, matchIndex, entryCount, lastCursor);
     }
 
-    private ReadResult.Page readPage(Consumer<Consumer<ReadResult>> read) throws Exception {
+    private ReadResult.Page readPage(BiConsumer<BankProvider, Consumer<ReadResult>> read) throws Exception {
         ReadResult result = readAfterThrottling(read);
         verify(result instanceof ReadResult.Page, "A read must give a Page, and gave %s", result);
         return (ReadResult.Page) result;
     }
 
-    private ReadResult readAfterThrottling(Consumer<Consumer<ReadResult>> read) throws Exception {
-        ReadResult result = callAdapter(read);
+    private ReadResult readAfterThrottling(BiConsumer<BankProvider, Consumer<ReadResult>> read) throws Exception {
+        ReadResult result = adapter.callAdapter(read);
         if (result instanceof ReadResult.Throttled(long retryAfterMs)) {
             Thread.sleep(Math.clamp(retryAfterMs, 1_000, timeout.toMillis()));
-            result = callAdapter(read);
+            result = adapter.callAdapter(read);
         }
         return result;
-    }
-
-    private <R> R callAdapter(Consumer<Consumer<R>> call) throws Exception {
-        CompletableFuture<R> result = new CompletableFuture<>();
-        loop.execute(() -> call.accept(result::complete));
-        return result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private void waitUntil(Callable<Boolean> condition, String failure) throws Exception {

@@ -1,16 +1,13 @@
 package dev.payoutdb.cli.deployment;
 
 import com.google.common.base.Strings;
+import dev.payoutdb.cli.bank.BlockingAdapter;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.PayoutRequest;
-import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
-import dev.payoutdb.server.gateway.BankProviderFactory;
-import dev.payoutdb.server.transport.NettyEventLoop;
-import io.netty.channel.DefaultEventLoop;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "check-adapter",
         description =
-                "Test a bank adapter against the bank's sandbox, with one payout of 0.01 USD. Exits with 1 if a rule is broken.")
+                "Test a bank adapter against the bank's sandbox, with three payouts of 0.01 USD. Exits with 1 if a rule is broken.")
 public final class CheckAdapterCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -60,15 +57,10 @@ public final class CheckAdapterCommand implements Callable<Integer> {
         Terminal terminal = new Terminal(spec.commandLine());
         BankProviderConfig config = new BankProviderConfig(
                 adapterName, url, Files.readString(tokenFile).strip(), new BankProvider.Limits(1, 0));
-        terminal.confirm(isConfirmed, "This submits one payout of 0.01 USD to " + url + ".", "yes");
-        DefaultEventLoop thread = new DefaultEventLoop();
-        EventLoop loop =
-                new NettyEventLoop(thread, Thread::startVirtualThread, error -> terminal.printNote("error: " + error));
-        try (BankProvider adapter = BankProviderFactory.openProvider(config, loop)) {
-            new AdapterContract(adapter, loop, TIMEOUT)
+        terminal.confirm(isConfirmed, "This submits three payouts of 0.01 USD to " + url + ".", "yes");
+        try (BlockingAdapter adapter = new BlockingAdapter(config, TIMEOUT, terminal)) {
+            new AdapterContract(adapter, TIMEOUT)
                     .verifyRules(createRequest(), rule -> terminal.printLine("OK  " + rule));
-        } finally {
-            var _ = thread.shutdownGracefully();
         }
         return ExitCodes.OK;
     }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 /** Reviews the receipts at the bank that no batch explains. */
 @Command(
         name = "receipts",
-        description = "Review the bank's receipts for payments that this cluster did not send.",
+        description = "Review the bank's receipts that this cluster did not cause, and those that its log lacks.",
         subcommands = {
             ReceiptsCommand.ListCommand.class,
             ReceiptsCommand.AcceptCommand.class,
@@ -112,7 +112,7 @@ public final class ReceiptsCommand {
             } else {
                 terminal.confirm(
                         confirmation.isConfirmed,
-                        "You state that you know who made the payments of %s receipts."
+                        "You state that you know the cause of %s unexplained or missing receipts."
                                 .formatted(Text.formatCount(countUnexplained(statuses))),
                         "yes");
             }

@@ -294,6 +294,7 @@ class AuditorTest {
     }
 
     private AuditReport runAudit(Duration settleTimeout) throws Exception {
+        sources.hasScannedReceipts = false;
         try (SpillPartitions<AuditRecord> partitions = new SpillPartitions<>(0, AuditRecord.CODEC);
                 Progress progress = new Terminal(new CommandLine(new AuditCommand())).startProgress("Auditing", 0)) {
             Auditor auditor = new Auditor(sources, settleTimeout, partitions);
@@ -333,6 +334,7 @@ class AuditorTest {
         final List<AuditRecord> laterRecords = new ArrayList<>();
 
         boolean scansWholeLog = true;
+        boolean hasScannedReceipts;
         AuditRecord keylessReturn;
 
         @Override
@@ -351,8 +353,9 @@ class AuditorTest {
         }
 
         @Override
-        public void scanReceipts(int providerIndex, String afterReceiptId, Consumer<List<AuditRecord>> pageConsumer) {
-            pageConsumer.accept(afterReceiptId == null ? receipts : List.of());
+        public void scanReceipts(int providerIndex, Consumer<List<AuditRecord>> pageConsumer) {
+            pageConsumer.accept(hasScannedReceipts ? List.of() : receipts);
+            hasScannedReceipts = true;
         }
 
         @Override

@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code audit} against a scripted router and provider. The database has the one paid payout "a". */
 class InvalidReceiptTest {
@@ -31,6 +32,11 @@ class InvalidReceiptTest {
 
     @TempDir
     Path directory;
+
+    /** By the server's port. */
+    private IntFunction<Map<String, String>> replyHeaders = _ -> Map.of();
+
+    private int bankStatus = 200;
 
     static Stream<Arguments> listInvalidReceipts() {
         return Stream.of(
@@ -56,8 +62,8 @@ class InvalidReceiptTest {
                 Arguments.of(OTHER.replace("r2", "r\\x2"), "b", "receipt_id"),
                 Arguments.of(OTHER.replace("\"b\"", "\"b\u00c3\""), "", "idempotency_key"),
                 Arguments.of(OTHER.replace("100", "NaN"), "b", "amount_minor"),
-                Arguments.of("null", "", "not a JSON object"),
-                Arguments.of("[{}]", "", "not a JSON object"));
+                Arguments.of("null", "", "must be a JSON object"),
+                Arguments.of("[{}]", "", "must be a JSON object"));
     }
 
     @ParameterizedTest(name = "[{index}] {2}")
@@ -319,9 +325,6 @@ class InvalidReceiptTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without a time, the receipt equals a second payment by a bank that numbers its receipts alike",
-            withExceptions = AssertionError.class)
     void refusesTwoUrlsOfOneLogWithoutReceiptTimes() throws IOException {
         HttpServer retired = startServer(List.of(VALID));
         try {
@@ -329,6 +332,41 @@ class InvalidReceiptTest {
         } finally {
             retired.stop(0);
         }
+    }
+
+    @Test
+    void refusesTwoUrlsOfOneAccount() throws IOException {
+        replyHeaders = _ -> Map.of("Bank-Account-Id", "payroll");
+        HttpServer retired = startServer(List.of(OTHER));
+        try {
+            runCommand(List.of(VALID), formatRetiredOption(retired)).expectExit(2);
+        } finally {
+            retired.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-100", "0", "\"x\""})
+    void countsNoInvalidReturnAsAnArrival(String amount) throws IOException {
+        String bankReturn = formatReturn("r2", "r1", 100).replace("100", amount);
+
+        for (String entry : List.of(bankReturn, bankReturn.replace("returned_receipt_id", "other"))) {
+            assertThat(runAudit(List.of(VALID, entry)).findValuesAsText("kind")).containsExactly("invalid_receipt");
+        }
+    }
+
+    @Test
+    void endsAtOnceIfTheBankRefusesTheToken() throws IOException {
+        bankStatus = 401;
+
+        assertThat(runCommand(List.of(VALID)).expectExit(8).errorOutput()).contains("refuses the token");
+    }
+
+    @Test
+    void namesTheErrorOfABankThatKeepsFailing() throws IOException {
+        bankStatus = 503;
+
+        assertThat(runCommand(List.of(VALID)).expectExit(6).errorOutput()).contains("503");
     }
 
     @Test
@@ -377,6 +415,7 @@ class InvalidReceiptTest {
 
     @Test
     void keepsEqualReceiptIdsOfTwoProvidersApart() throws IOException {
+        replyHeaders = port -> Map.of("Bank-Account-Id", "account-" + port);
         String bankReturn = "{\"receipt_id\": \"r3\", \"result\": \"returned\", \"returned_receipt_id\": \"r1\"}";
         HttpServer retired = startServer(List.of(VALID));
         try {
@@ -402,7 +441,7 @@ class InvalidReceiptTest {
         return receipt.replace("}", ", \"name\": \"" + name + "\"}");
     }
 
-    private static HttpServer startServer(List<String> log) throws IOException {
+    private HttpServer startServer(List<String> log) throws IOException {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 0,
@@ -442,9 +481,10 @@ class InvalidReceiptTest {
         }
     }
 
-    private static void sendReply(HttpExchange exchange, List<String> log) throws IOException {
+    private void sendReply(HttpExchange exchange, List<String> log) throws IOException {
         String path = exchange.getRequestURI().getPath();
         String request = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        boolean isBankRequest = path.startsWith("/v1/receipts");
         boolean isFirstPage = !request.contains("cursor");
         List<String> matches = log.stream()
                 .filter(receipt ->
@@ -487,9 +527,12 @@ class InvalidReceiptTest {
                 .formatted(nextCursor, listField, items)
                 .getBytes(StandardCharsets.ISO_8859_1);
         try (exchange) {
-            exchange.getResponseHeaders()
-                    .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
-            exchange.sendResponseHeaders(200, body.length);
+            if (!isBankRequest) {
+                exchange.getResponseHeaders()
+                        .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
+            }
+            replyHeaders.apply(exchange.getLocalAddress().getPort()).forEach(exchange.getResponseHeaders()::add);
+            exchange.sendResponseHeaders(isBankRequest ? bankStatus : 200, body.length);
             exchange.getResponseBody().write(body);
         }
     }

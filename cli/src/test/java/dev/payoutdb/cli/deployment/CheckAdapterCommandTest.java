@@ -47,14 +47,14 @@ class CheckAdapterCommandTest {
             value = {
                 "final class|final class",
                 "return page;|return new ReadResult.Page(page.receipts(), null);",
-                "loop.execute(() -> onResult.accept(result));|onResult.accept(result); onResult.accept(null);"
+                "R result = call.get();|R result = call.get(); onResult.accept(result); onResult.accept(null);"
             })
     void acceptsExampleAndHarmlessDeviations(String original, String replacement) throws IOException {
         assertThat(checkAdapter(original, replacement, "{}")
                         .expectExit(0)
                         .output()
                         .lines())
-                .hasSize(5);
+                .hasSize(6);
     }
 
     @ParameterizedTest
@@ -67,6 +67,8 @@ class CheckAdapterCommandTest {
                 "cursor.isEmpty() ?|cursor.charAt(0) == 0 ?|Failed[reason=The adapter failed: java.lang.StringIndexOutOfBounds",
                 "(deadlineNanos - loop.nanoTime())|bodies.get(9).size()|Unknown[reason=The adapter failed",
                 "return page;|return listField.equals(\"data\") ? new ReadResult.Page(null, null) : page;|Failed[reason=The adapter failed",
+                "return page;|return new ReadResult.Page(page.receipts().reversed(), page.nextCursor());|must be oldest first",
+                "return page;|return new ReadResult.Page(page.receipts().stream().sorted(java.util.Comparator.comparing(receipt -> receipt.getIdempotencyKey())).toList(), page.nextCursor());|must be oldest first",
                 "return ReadResult.Failed.CURSOR_REJECTED;|return new ReadResult.Failed(\"expired\");|unknown cursor",
                 "return ReadResult.Failed.CURSOR_REJECTED;|return new ReadResult.Page(List.of(), null);|unknown cursor"
             })

@@ -1,5 +1,7 @@
 package dev.payoutdb.core.json;
 
+import com.fasterxml.jackson.core.ErrorReportConfiguration;
+import com.fasterxml.jackson.core.JsonEncoding;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -7,13 +9,23 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.io.ContentReference;
+import com.fasterxml.jackson.core.io.IOContext;
+import com.fasterxml.jackson.core.json.ByteSourceJsonBootstrapper;
+import com.fasterxml.jackson.core.util.BufferRecycler;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.MetadataEntry;
 import dev.payoutdb.core.proto.PayoutRequest;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +45,8 @@ public final class PayoutJson {
     public static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .build();
+
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
     private static final List<String> REQUEST_FIELDS = List.of(
             "idempotency_key",
@@ -75,6 +89,22 @@ public final class PayoutJson {
         });
         PayoutValidator.validate(request);
         return request;
+    }
+
+    /** As {@link #readRequest(JsonParser)}, for a request to a bank that echoes origins. */
+    public static PayoutRequest readRequestWithOrigin(JsonParser parser) throws IOException, InvalidPayoutException {
+        String[] origin = {""};
+        PayoutRequest request = readValue(parser, null, false, (name, _) -> {
+            if (!name.equals(OriginTag.JSON_FIELD)) {
+                throw createUnknownFieldError("", name);
+            }
+            origin[0] = readString(parser, "", name);
+            if (OriginTag.parse(origin[0]).isEmpty()) {
+                throw new InvalidPayoutException(name, "must be 36 hexadecimal digits");
+            }
+        });
+        PayoutValidator.validate(request);
+        return request.toBuilder().setOrigin(origin[0]).build();
     }
 
     /** As {@link #readRequest(JsonParser, String)}, for a client's request, which may also have a {@code pay_run_id} and a {@code split}. */
@@ -130,6 +160,9 @@ public final class PayoutJson {
         generator.writeStringField("holder_name", request.getDestination().getHolderName());
         generator.writeEndObject();
         writeOptionalFields(generator, request);
+        if (!request.getOrigin().isEmpty()) {
+            generator.writeStringField(OriginTag.JSON_FIELD, request.getOrigin());
+        }
     }
 
     /** Writes those of {@code reference}, {@code metadata} and {@code replaces} that are present. */
@@ -147,6 +180,27 @@ public final class PayoutJson {
         if (!request.getReplaces().isEmpty()) {
             generator.writeStringField("replaces", request.getReplaces());
         }
+    }
+
+    /** Returns {@code json}, in any encoding that Jackson reads, as UTF-8 without a byte order mark. Invalid UTF-8 stays as it is. */
+    public static byte[] convertToUtf8(byte[] json) throws IOException {
+        JsonEncoding encoding;
+        try (IOContext context = new IOContext(
+                StreamReadConstraints.defaults(),
+                StreamWriteConstraints.defaults(),
+                ErrorReportConfiguration.defaults(),
+                new BufferRecycler(),
+                ContentReference.redacted(),
+                false)) {
+            encoding = new ByteSourceJsonBootstrapper(context, json, 0, json.length).detectEncoding();
+        }
+        byte[] utf8 = encoding == JsonEncoding.UTF8
+                ? json
+                : new String(json, Charset.forName(encoding.getJavaName())).getBytes(StandardCharsets.UTF_8);
+        int markLength = BYTE_ORDER_MARK.length;
+        return utf8.length >= markLength && Arrays.equals(utf8, 0, markLength, BYTE_ORDER_MARK, 0, markLength)
+                ? Arrays.copyOfRange(utf8, markLength, utf8.length)
+                : utf8;
     }
 
     /** Describes malformed JSON by its location. Jackson's own message quotes the input, such as an account number. */

@@ -82,7 +82,7 @@ public interface BankProvider extends AutoCloseable {
     void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult);
 
     /**
-     * Reads one page of the bank's receipt log, which only grows at its end.
+     * Reads one page of the bank's receipt log, oldest first. The log must grow only at its end.
      *
      * @param cursor empty for the first page, and then the previous page's {@code nextCursor}
      */
@@ -100,14 +100,37 @@ public interface BankProvider extends AutoCloseable {
         }
     }
 
+    /** Reads a page that begins at or before the entry after {@code receiptId}. Overriding it shortens the audit of a time range. */
+    default void readReceiptLogAfter(String receiptId, Consumer<ReadResult> onResult) {
+        readReceiptLog("", onResult);
+    }
+
+    /**
+     * Returns whether the bank keeps a payout's {@code origin}, and repeats it in every entry that echoes the payout. Submitted
+     * payouts then have one, and a receipt without one counts as another system's.
+     */
+    default boolean echoesOrigins() {
+        return false;
+    }
+
+    /** Returns whether the bank refused the token in its last refusal of a read. An audit then ends instead of repeating the read. */
+    default boolean isTokenRefused() {
+        return false;
+    }
+
     /** Releases connections and threads. It may block, and is not called on the loop. */
     @Override
     default void close() {}
 
     /** Builds a receipt whose body and hash come from {@code echoedRequest}, the payout that the bank says it got. */
     static Receipt createReceipt(PayoutRequest echoedRequest, String receiptId, boolean declined) {
-        ByteString body = echoedRequest.toByteString();
+        String origin = echoedRequest.getOrigin();
+        ByteString body = (origin.isEmpty()
+                        ? echoedRequest
+                        : echoedRequest.toBuilder().clearOrigin().build())
+                .toByteString();
         return Receipt.newBuilder()
+                .setOrigin(origin)
                 .setIdempotencyKey(echoedRequest.getIdempotencyKey())
                 .setReceiptId(receiptId)
                 .setDeclined(declined)

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param adapter the name of a {@link BankProviderFactory}
  * @param limits the most that this gateway sends; an adapter may learn lower limits from the bank
  * @param notProcessedStatuses the HTTP statuses, beside 429, with which the bank refuses a whole request
+ * @param includesDetails whether receipts should have their {@code details}, which only an audit reads
  */
 public record BankProviderConfig(
         String adapter,
@@ -18,11 +19,24 @@ public record BankProviderConfig(
         BankProvider.Limits limits,
         Set<Integer> notProcessedStatuses,
         boolean sendsMetadata,
-        Connection connection) {
+        Connection connection,
+        boolean includesDetails) {
     public static final String DEFAULT_ADAPTER = "http";
 
     public BankProviderConfig(String adapter, URI url, String token, BankProvider.Limits limits) {
         this(adapter, url, token, limits, Set.of(), false, Connection.DIRECT);
+    }
+
+    /** Creates a gateway's configuration, without details. */
+    public BankProviderConfig(
+            String adapter,
+            URI url,
+            String token,
+            BankProvider.Limits limits,
+            Set<Integer> notProcessedStatuses,
+            boolean sendsMetadata,
+            Connection connection) {
+        this(adapter, url, token, limits, notProcessedStatuses, sendsMetadata, connection, false);
     }
 
     /**

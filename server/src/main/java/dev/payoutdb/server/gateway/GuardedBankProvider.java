@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -83,8 +84,12 @@ final class GuardedBankProvider implements BankProvider {
 
     @Override
     public boolean isReady() {
+        return testGuarded(adapter::isReady);
+    }
+
+    private boolean testGuarded(BooleanSupplier condition) {
         try {
-            return adapter.isReady();
+            return condition.getAsBoolean();
         } catch (Throwable e) {
             logDefect(e);
             return false;
@@ -149,6 +154,22 @@ final class GuardedBankProvider implements BankProvider {
     @Override
     public Optional<String> findBankAccountId() {
         return deliveredAccountId;
+    }
+
+    @Override
+    public void readReceiptLogAfter(String receiptId, Consumer<ReadResult> onResult) {
+        Call<ReadResult> call = new Call<>(onResult, GuardedBankProvider::copyReadResult, ReadResult.Failed::new);
+        call.runStep(() -> adapter.readReceiptLogAfter(receiptId, call));
+    }
+
+    @Override
+    public boolean echoesOrigins() {
+        return testGuarded(adapter::echoesOrigins);
+    }
+
+    @Override
+    public boolean isTokenRefused() {
+        return testGuarded(adapter::isTokenRefused);
     }
 
     @Override

@@ -34,6 +34,11 @@ final class ProvenBankProvider implements BankProvider {
     }
 
     @Override
+    public boolean echoesOrigins() {
+        return adapter.echoesOrigins();
+    }
+
+    @Override
     public boolean isReady() {
         return proof.getFailure().isEmpty() && adapter.isReady();
     }

@@ -42,6 +42,7 @@ final class ReceiptLogPage {
     private final ReceiptLogCursor end;
     private final boolean last;
     private final long keylessCount;
+    private final long keylessEndOffset;
 
     /**
      * Routes the {@code receipts} that a read at {@code start} returned.
@@ -52,6 +53,7 @@ final class ReceiptLogPage {
             ShardMap shardMap, ReceiptLogCursor start, List<Receipt> receipts, String resumeCursor, boolean isLast) {
         this.start = start;
         long keylessOrdinal = start.getProviderKeylessCount();
+        long lastKeylessEndOffset = 0;
         List<Receipt> numberedReceipts = new ArrayList<>(receipts.size());
         for (Receipt receipt : receipts) {
             boolean isKeyless = receipt.getIdempotencyKey().isEmpty()
@@ -63,7 +65,10 @@ final class ReceiptLogPage {
                                     .setKeylessOrdinal(keylessOrdinal)
                                     .build()
                             : receipt);
+            lastKeylessEndOffset =
+                    isKeyless ? start.getProviderOffset() + numberedReceipts.size() : lastKeylessEndOffset;
         }
+        keylessEndOffset = lastKeylessEndOffset;
         keylessCount = keylessOrdinal;
         encoded = new byte
                 [numberedReceipts.stream().mapToInt(Receipt::getSerializedSize).sum()];
@@ -94,6 +99,11 @@ final class ReceiptLogPage {
     /** Returns the number of entries without a key from the log's start through this page. A return is no arrival, and does not count. */
     long getKeylessCount() {
         return keylessCount;
+    }
+
+    /** Returns the offset after the page's last entry without a key, or 0. */
+    long getKeylessEndOffset() {
+        return keylessEndOffset;
     }
 
     boolean isLast() {

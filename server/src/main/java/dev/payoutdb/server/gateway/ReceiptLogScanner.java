@@ -1,6 +1,7 @@
 package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptPage;
@@ -196,6 +197,8 @@ final class ReceiptLogScanner {
             switch (result) {
                 case ReadResult.Page(List<Receipt> receipts, String nextCursor) -> {
                     ShardMap shardMap = environment.getTopology().getShardMap();
+                    String clusterId = environment.getTopology().getClusterId();
+                    boolean echoesOrigins = provider.echoesOrigins();
                     List<ReceiptLogPage> routed = new ArrayList<>(1);
                     environment
                             .loop()
@@ -203,7 +206,7 @@ final class ReceiptLogScanner {
                                     () -> routed.add(new ReceiptLogPage(
                                             shardMap,
                                             cursor,
-                                            receipts,
+                                            echoesOrigins ? markForeignReceipts(receipts, clusterId) : receipts,
                                             nextCursor.isEmpty() ? cursor.getProviderCursor() : nextCursor,
                                             nextCursor.isEmpty())),
                                     () -> completeFetch(routed.getFirst(), readSequence, requestedAtMs));
@@ -223,6 +226,15 @@ final class ReceiptLogScanner {
                 }
             }
         });
+    }
+
+    private static List<Receipt> markForeignReceipts(List<Receipt> receipts, String clusterId) {
+        return receipts.stream()
+                .map(receipt -> receipt.getInvalidReason().isEmpty()
+                                && OriginTag.excludesCluster(receipt.getOrigin(), clusterId)
+                        ? receipt.toBuilder().setIsForeign(true).build()
+                        : receipt)
+                .toList();
     }
 
     /** A provider that rejects every cursor would otherwise have its first page read without pause, and report nothing. */
@@ -280,7 +292,7 @@ final class ReceiptLogScanner {
     /** Answers with the cached pages that continue the scan, up to the page size. */
     private void servePages(WaitingRead waiting) {
         lastServedAtMs = environment.loop().monotonicMillis();
-        ReceiptPage.Builder reply = ReceiptPage.newBuilder();
+        ReceiptPage.Builder reply = ReceiptPage.newBuilder().setEchoesOrigins(provider.echoesOrigins());
         ByteArrayOutputStream receipts = new ByteArrayOutputStream();
         long maxBytes = environment.getSetting(Setting.PAGE_BYTES);
         ReceiptLogCursor cursor = waiting.cursor();
@@ -294,7 +306,8 @@ final class ReceiptLogScanner {
             receipts.writeBytes(
                     page.encodeReceipts(page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read()));
             cursor = page.getEnd();
-            reply.setKeylessCount(page.getKeylessCount());
+            reply.setKeylessCount(page.getKeylessCount())
+                    .setKeylessEndOffset(Math.max(reply.getKeylessEndOffset(), page.getKeylessEndOffset()));
             isLastPage = page.isLast();
             isEnd = isLastPage || hasEndReceipt(page, waiting);
             nextPage = isEnd ? Optional.empty() : findPage(waiting, cursor);

@@ -156,7 +156,9 @@ final class PayoutAudit {
                     "invalid-return-ignored",
                     "%s",
                     payout);
-        } else if (receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())) {
+        } else if (receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())
+                || (!receipt.getOrigin().isEmpty()
+                        && receipt.getOrigin().equals(payout.getEvidence().getOrigin()))) {
             verify(
                     payout.getState()
                                     == (receipt.getDeclined()

@@ -75,6 +75,11 @@ final class SimulatedProviders implements ProviderSource {
         }
 
         @Override
+        public boolean echoesOrigins() {
+            return connection.echoesOrigins();
+        }
+
+        @Override
         public boolean isReady() {
             return connection.isReady();
         }

@@ -102,6 +102,11 @@ final class BankConnection implements BankProvider {
         return bank.findStatedLagBoundMs();
     }
 
+    @Override
+    public boolean echoesOrigins() {
+        return bank.statesOriginEcho();
+    }
+
     private void writeRequest(List<PayoutRequest> payouts, Consumer<SubmitResult> onResult) {
         bank.observeSend(gatewayName, payouts);
         BankFaults faults = bank.getFaults();

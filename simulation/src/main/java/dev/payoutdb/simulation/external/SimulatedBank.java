@@ -80,6 +80,8 @@ public final class SimulatedBank {
     private int inFlightRequestCount;
     private boolean cursorsExpired;
     private boolean listsNewestFirst;
+    private boolean statesOriginEcho;
+    private boolean dropsOrigins;
     private BankProvider.@Nullable ReadResult lookupOverride;
     private @Nullable HeldRefusal nextHeldRefusal;
 
@@ -149,6 +151,16 @@ public final class SimulatedBank {
         listsNewestFirst = true;
     }
 
+    /** Makes the bank state that it echoes origins, and with {@code isTrue} also do so. */
+    public void stateOriginEcho(boolean isTrue) {
+        statesOriginEcho = true;
+        dropsOrigins = !isTrue;
+    }
+
+    boolean statesOriginEcho() {
+        return statesOriginEcho;
+    }
+
     /** Rejects every cursor until the log is read from its start. */
     public void expireCursors() {
         cursorsExpired = true;
@@ -216,7 +228,9 @@ public final class SimulatedBank {
         if (paid != null && !paid.getDeclined() && !returnsByKey.containsKey(idempotencyKey)) {
             world.trace().recordEvent("bank.return", idempotencyKey);
             Receipt returned = BankProvider.createReturn(
-                    change.apply(Protos.parse(PayoutRequest.parser(), paid.getBody())),
+                    change.apply(Protos.parse(PayoutRequest.parser(), paid.getBody()).toBuilder()
+                            .setOrigin(paid.getOrigin())
+                            .build()),
                     "r" + arrivals.size(),
                     paid.getReceiptId(),
                     code);
@@ -450,7 +464,13 @@ public final class SimulatedBank {
     void observeSend(String gatewayName, List<PayoutRequest> payouts) {
 
         for (PayoutRequest payout : payouts) {
-            sendObservers.forEach(observer -> observer.accept(gatewayName, payout));
+            verify(
+                    statesOriginEcho || payout.getOrigin().isEmpty(),
+                    "unexpected-origin",
+                    "key=%s has a field that the bank does not know",
+                    payout.getIdempotencyKey());
+            PayoutRequest request = payout.toBuilder().clearOrigin().build();
+            sendObservers.forEach(observer -> observer.accept(gatewayName, request));
             refusedKeys.remove(payout.getIdempotencyKey());
             verify(
                     !isReplacedByArrival(payout),
@@ -562,6 +582,7 @@ public final class SimulatedBank {
         Arrival arrival = new Arrival(
                 BankProvider.createReceipt(payout, "r" + arrivals.size(), declined).toBuilder()
                         .setCode(declined ? "R17" : "")
+                        .setOrigin(dropsOrigins ? "" : payout.getOrigin())
                         .build(),
                 visibleAtMs);
         arrivals.add(arrival);

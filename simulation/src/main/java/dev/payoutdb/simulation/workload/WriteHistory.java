@@ -2,6 +2,8 @@ package dev.payoutdb.simulation.workload;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -160,8 +162,11 @@ public final class WriteHistory {
     }
 
     private static boolean matchesEvidence(Attempt attempt, PayoutEvidence evidence) {
-        return RequestHash.compute(attempt.getWrittenRequest(evidence).toByteString())
-                        .equals(evidence.getRequestHash())
+        ByteString body = attempt.getWrittenRequest(evidence).toByteString();
+        // The hash of a rebuilt payout is that of the bank's echo, and its origin has that of the request.
+        return OriginTag.parse(evidence.getOrigin())
+                        .map(origin -> origin.matchesRequest(body))
+                        .orElseGet(() -> RequestHash.compute(body).equals(evidence.getRequestHash()))
                 && attempt.request.getAccountId().equals(evidence.getAccountId())
                 && attempt.request.getAmountMinor() == evidence.getAmountMinor();
     }

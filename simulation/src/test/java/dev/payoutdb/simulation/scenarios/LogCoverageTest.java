@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A receipt counts although it appears before visible ones, or only another shard reads it. The bank fails a test at a key's
@@ -172,7 +171,6 @@ class LogCoverageTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Release 0.5.0 stored no count of such entries", withExceptions = AssertionError.class)
     void startsNoRestoreForARecentKeylessEntryThatWasNotCounted() {
         start(SEED, createConfig());
         Predicate<Packet> hasCount =

@@ -82,6 +82,9 @@ final class ProviderApi {
         if (!settings.bankAccountId().isEmpty()) {
             response.putHeader("Bank-Account-Id", settings.bankAccountId() + accountIdSuffix);
         }
+        if (settings.echoesOrigin()) {
+            response.putHeader("Echoes-Origin", "true");
+        }
         Future<byte[]> reply;
         try {
             reply = routeRequest(request, settings);

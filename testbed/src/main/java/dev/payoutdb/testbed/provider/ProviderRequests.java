@@ -21,7 +21,7 @@ final class ProviderRequests {
     }
 
     static List<PayoutRequest> parseSubmission(byte[] json) {
-        return parseList(json, "payouts", PayoutJson::readRequest);
+        return parseList(json, "payouts", PayoutJson::readRequestWithOrigin);
     }
 
     static List<String> parseLookup(byte[] json) {

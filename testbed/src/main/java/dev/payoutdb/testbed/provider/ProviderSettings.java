@@ -38,10 +38,11 @@ public record ProviderSettings(
         String changedKey,
         int outageStatus,
         String bankAccountId,
-        boolean servesSandbox) {
+        boolean servesSandbox,
+        boolean echoesOrigin) {
 
     public static final ProviderSettings DEFAULTS = new ProviderSettings(
-            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", 0, "", false);
+            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", 0, "", false, false);
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -71,12 +71,14 @@ public final class HttpBankProvider implements BankProvider {
     private static final Set<Integer> ADAPTED_STATUSES = Set.of(STATUS_TOO_LARGE, 417);
 
     private static final int STATUS_UNAUTHORIZED = 401;
+    private static final int STATUS_FORBIDDEN = 403;
 
     /** Statuses that one payout of a request can cause. */
     private static final Set<Integer> CONTENT_STATUSES = Set.of(400, 403, 422, 451);
 
     private final EventLoop loop;
     private final Set<Integer> notProcessedStatuses;
+    private final boolean includesDetails;
     private final RequestPacer pacer;
     private final AdaptiveTimeout readTimeout = new AdaptiveTimeout(READ_TIMEOUT_MS);
     /** For submissions that are refused before their body. Only the I/O thread uses it. */
@@ -92,6 +94,11 @@ public final class HttpBankProvider implements BankProvider {
 
     /** Follows the size of the receipts in the last page of the log. */
     private volatile int logPageSize = MAX_LOG_PAGE_SIZE;
+
+    private volatile boolean isTokenRefused;
+
+    /** What the last page of the log stated. A load balancer may answer other calls. */
+    private volatile boolean echoesOrigins;
 
     /** Only the loop uses it. */
     private Cancellable sizeIncreaseTimer = () -> {};
@@ -110,6 +117,7 @@ public final class HttpBankProvider implements BankProvider {
     public HttpBankProvider(BankProviderConfig config, EventLoop loop, List<HttpBankProvider> predecessors) {
         this.loop = loop;
         this.notProcessedStatuses = config.notProcessedStatuses();
+        this.includesDetails = config.includesDetails();
         this.limits = new ProviderLimits(config.limits());
         this.pacer = new RequestPacer(limits);
         predecessors.forEach(predecessor -> predecessor.pacer.copyPauseTo(pacer));
@@ -240,7 +248,7 @@ public final class HttpBankProvider implements BankProvider {
             return Future.succeededFuture(new Decoded<>(classifyReadFailure(reply), true));
         }
         return client.executeBlocking(() -> {
-            ReadResult read = reply.decodeReceipts("receipts");
+            ReadResult read = reply.decodeReceipts("receipts", includesDetails);
             Set<String> keys = new HashSet<>(getKeys.get());
             return new Decoded<>(
                     read,
@@ -309,18 +317,38 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
         deliverRead(
-                () -> fetchLogPage(cursor, logPageSize)
+                () -> fetchLogPage(formatParameter("cursor", cursor), logPageSize)
                         .compose(reply -> !cursor.isEmpty() && CURSOR_REJECTION_STATUSES.contains(reply.status())
                                 ? Future.succeededFuture(ReadResult.Failed.CURSOR_REJECTED)
                                 : decodeLogPage(reply)),
                 onResult);
     }
 
-    private Future<Reply> fetchLogPage(String cursor, int pageSize) {
+    @Override
+    public void readReceiptLogAfter(String receiptId, Consumer<ReadResult> onResult) {
+        deliverRead(
+                () -> fetchLogPage(formatParameter("after", receiptId), logPageSize)
+                        .compose(this::decodeLogPage),
+                onResult);
+    }
+
+    @Override
+    public boolean echoesOrigins() {
+        return echoesOrigins;
+    }
+
+    @Override
+    public boolean isTokenRefused() {
+        return isTokenRefused;
+    }
+
+    private static String formatParameter(String name, String value) {
+        return value.isEmpty() ? "" : "&" + name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8);
+    }
+
+    private Future<Reply> fetchLogPage(String startParameter, int pageSize) {
         logPageSize = pageSize;
-        String path = "/v1/receipts?limit=" + pageSize
-                + (cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
-        return client.sendGet(path, readTimeout, MAX_READ_BYTES)
+        return client.sendGet("/v1/receipts?limit=" + pageSize + startParameter, readTimeout, MAX_READ_BYTES)
                 .map(reply -> {
                     if (reply.status() == STATUS_OK && reply.body().length() <= MAX_READ_BYTES / PAGE_SIZE_FACTOR) {
                         logPageSize = Math.min(MAX_LOG_PAGE_SIZE, pageSize * PAGE_SIZE_FACTOR);
@@ -328,7 +356,7 @@ public final class HttpBankProvider implements BankProvider {
                     return reply;
                 })
                 .recover(error -> error instanceof ReplyTooLargeException && pageSize > SAFE_RECEIPT_COUNT
-                        ? client.sendWithoutPermit(() -> fetchLogPage(cursor, pageSize / PAGE_SIZE_FACTOR))
+                        ? client.sendWithoutPermit(() -> fetchLogPage(startParameter, pageSize / PAGE_SIZE_FACTOR))
                         : Future.failedFuture(error));
     }
 
@@ -395,13 +423,16 @@ public final class HttpBankProvider implements BankProvider {
     }
 
     private Future<ReadResult> decodeLogPage(Reply reply) {
+        if (reply.status() == STATUS_OK) {
+            echoesOrigins = reply.headers().contains("Echoes-Origin", "true", true);
+        }
         return reply.status() == STATUS_OK
-                ? client.executeBlocking(() -> reply.decodeReceipts("data"))
+                ? client.executeBlocking(() -> reply.decodeReceipts("data", includesDetails))
                 : Future.succeededFuture(classifyReadFailure(reply));
     }
 
     private ReadResult classifyReadFailure(Reply reply) {
-
+        isTokenRefused = reply.status() == STATUS_UNAUTHORIZED || reply.status() == STATUS_FORBIDDEN;
         return reply.status() == STATUS_THROTTLED
                 ? new ReadResult.Throttled(reply.getRetryAfterMs())
                 : new ReadResult.Failed(reply.describeError());

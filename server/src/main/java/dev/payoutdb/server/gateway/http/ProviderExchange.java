@@ -61,11 +61,12 @@ final class ProviderExchange {
         }
 
         /** A body that only the connection's end delimits may be cut. */
-        ReadResult decodeReceipts(String listField) {
+        ReadResult decodeReceipts(String listField, boolean includesDetails) {
             return ProviderJson.decodeReceipts(
                     body.getBytes(),
                     listField,
-                    headers.contains("Content-Length") || headers.contains("Transfer-Encoding", "chunked", true));
+                    headers.contains("Content-Length") || headers.contains("Transfer-Encoding", "chunked", true),
+                    includesDetails);
         }
 
         boolean closesConnection() {

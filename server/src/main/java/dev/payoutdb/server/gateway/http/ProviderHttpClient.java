@@ -300,6 +300,9 @@ final class ProviderHttpClient {
                 .setURI(config.url().getRawPath().replaceAll("/$", "") + path)
                 .setFollowRedirects(false)
                 .putHeader("Authorization", "Bearer " + config.token())
+                // Decompression would delay other requests on the I/O thread. A reply that is compressed anyway is
+                // decoded.
+                .putHeader("Accept-Encoding", "identity")
                 .putHeader("Content-Type", "application/json");
     }
 

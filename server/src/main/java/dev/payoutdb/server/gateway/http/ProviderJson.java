@@ -5,15 +5,19 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.BrokenEntries;
 import dev.payoutdb.core.json.MalformedJson;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptDetails;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +26,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The request and reply bodies of the HTTP provider API. */
 public final class ProviderJson {
@@ -32,8 +36,8 @@ public final class ProviderJson {
     private static final Set<String> ARRIVAL_RESULTS = Set.of("paid", "declined");
 
     /** Any other field of a return may state an amount in the bank's own form. */
-    private static final Set<String> FIELDS_WITHOUT_AMOUNT =
-            Set.of("receipt_id", "result", "returned_receipt_id", "code", "received_at", "account_id");
+    private static final Set<String> FIELDS_WITHOUT_AMOUNT = Set.of(
+            "receipt_id", "result", "returned_receipt_id", "code", "received_at", "account_id", OriginTag.JSON_FIELD);
 
     private ProviderJson() {}
 
@@ -79,67 +83,76 @@ public final class ProviderJson {
      * error, because an empty page may be taken as evidence. An invalid receipt is returned with its reason.
      */
     public static ReadResult decodeReceipts(byte[] json, String listField) {
-        return decodeReceipts(json, listField, false);
+        return decodeReceipts(json, listField, false, false);
     }
 
-    /** {@code isComplete} says that the HTTP framing of {@code json} shows that it is not cut. */
-    static ReadResult decodeReceipts(byte[] json, String listField, boolean isComplete) {
+    /**
+     * As {@link #decodeReceipts(byte[], String)}.
+     *
+     * @param isComplete whether the HTTP framing of {@code body} shows that it is not cut
+     * @param includesDetails as in {@code BankProviderConfig}
+     */
+    public static ReadResult decodeReceipts(
+            byte[] body, String listField, boolean isComplete, boolean includesDetails) {
         try {
-            return readPage(PayoutJson.FACTORY, json, listField);
-        } catch (IOException _) {
-            return decodeMalformedReceipts(json, listField, isComplete);
+            byte[] json = PayoutJson.convertToUtf8(body);
+            try {
+                return readPage(PayoutJson.FACTORY, json, listField, includesDetails);
+            } catch (IOException _) {
+                return decodeMalformedReceipts(json, listField, isComplete, includesDetails);
+            }
+        } catch (IOException e) {
+            return new ReadResult.Failed(PayoutJson.describeSyntaxError(e));
         }
     }
 
     /** The log never drops an entry, so one malformed value must not fail its page. */
-    private static ReadResult decodeMalformedReceipts(byte[] json, String listField, boolean isComplete) {
-        try {
-            MalformedJson.ReplyParser<ReadResult> parser =
-                    repaired -> readPage(MalformedJson.LENIENT_FACTORY, repaired, listField);
-            ReadResult read = isComplete
-                    ? MalformedJson.readCompleteReply(json, listField, parser)
-                    : MalformedJson.readRepairedReply(json, listField, parser);
-            return read instanceof ReadResult.Page(List<Receipt> receipts, String nextCursor)
-                    ? new ReadResult.Page(
-                            receipts.stream()
-                                    .map(ProviderJson::invalidateIfDamaged)
-                                    .toList(),
-                            nextCursor)
-                    : read;
-        } catch (IOException e) {
-            return new ReadResult.Failed(PayoutJson.describeSyntaxError(e));
-        }
+    private static ReadResult decodeMalformedReceipts(
+            byte[] json, String listField, boolean isComplete, boolean includesDetails) throws IOException {
+        MalformedJson.ReplyParser<ReadResult> parser =
+                repaired -> readPage(MalformedJson.LENIENT_FACTORY, repaired, listField, includesDetails);
+        ReadResult read = isComplete
+                ? MalformedJson.readCompleteReply(json, listField, parser)
+                : MalformedJson.readRepairedReply(json, listField, parser);
+        return read instanceof ReadResult.Page(List<Receipt> receipts, String nextCursor)
+                ? new ReadResult.Page(
+                        receipts.stream().map(ProviderJson::invalidateIfDamaged).toList(), nextCursor)
+                : read;
     }
 
     /** A damaged identifier would name another payout, account or receipt than the bank meant. */
     private static Receipt invalidateIfDamaged(Receipt receipt) {
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
         String key = receipt.getIdempotencyKey();
-        if (Stream.of(
-                        key,
-                        receipt.getReceiptId(),
-                        receipt.getReturnedReceiptId(),
-                        echo.getAccountId(),
-                        echo.getReplaces())
-                .noneMatch(ProviderJson::isDamaged)) {
+        Set<String> damagedFields = Maps.filterValues(
+                        ImmutableMap.of(
+                                "idempotency_key", key,
+                                "receipt_id", receipt.getReceiptId(),
+                                "returned_receipt_id", receipt.getReturnedReceiptId(),
+                                "account_id", echo.getAccountId(),
+                                "replaces", echo.getReplaces()),
+                        ProviderJson::isDamaged)
+                .keySet();
+        if (damagedFields.isEmpty()) {
             return receipt;
         }
-        return BankProvider.createInvalidReceipt(
+        Receipt.Builder invalid = BankProvider.createInvalidReceipt(
                         isDamaged(key) ? "" : key,
                         receipt.getReceiptId(),
                         receipt.getMayBeReplacement() || !echo.getReplaces().isEmpty(),
-                        "an identifier has invalid UTF-8 or an invalid escape")
+                        damagedFields.iterator().next() + " has invalid UTF-8 or an invalid escape")
                 .toBuilder()
                 .setMayBeReturn(receipt.getMayBeReturn()
-                        || !receipt.getReturnedReceiptId().isEmpty())
-                .build();
+                        || !receipt.getReturnedReceiptId().isEmpty());
+        return (receipt.hasDetails() ? invalid.setDetails(receipt.getDetails()) : invalid).build();
     }
 
     private static boolean isDamaged(String identifier) {
         return identifier.contains(MalformedJson.REPLACEMENT_CHARACTER);
     }
 
-    private static ReadResult readPage(JsonFactory factory, byte[] json, String listField) throws IOException {
+    private static ReadResult readPage(JsonFactory factory, byte[] json, String listField, boolean includesDetails)
+            throws IOException {
         try (JsonParser parser = factory.createParser(json)) {
             List<Receipt> receipts = null;
             String nextCursor = "";
@@ -150,7 +163,7 @@ public final class ProviderJson {
                 if (name.equals(listField) && token == JsonToken.START_ARRAY) {
                     receipts = new ArrayList<>();
                     while (parser.nextToken() != JsonToken.END_ARRAY) {
-                        receipts.add(readReceiptOrStandIn(json, parser));
+                        receipts.add(readReceiptOrStandIn(json, parser, includesDetails));
                     }
                 } else if (name.equals("next_cursor") && token.isScalarValue()) {
                     nextCursor = parser.getValueAsString("");
@@ -169,20 +182,22 @@ public final class ProviderJson {
         }
     }
 
-    private static Receipt readReceiptOrStandIn(byte[] json, JsonParser parser) throws IOException {
+    private static Receipt readReceiptOrStandIn(byte[] json, JsonParser parser, boolean includesDetails)
+            throws IOException {
         int offset = Math.toIntExact(parser.currentTokenLocation().getByteOffset());
         try {
-            return readReceipt(parser);
+            ReceiptFields fields = new ReceiptFields(includesDetails);
+            return fields.addDetails(readReceipt(parser, fields));
         } catch (InvalidPayoutException e) {
-            return readInvalidReceipt(json, offset, String.valueOf(e.getMessage()));
+            return readInvalidReceipt(json, offset, String.valueOf(e.getMessage()), new ReceiptFields(includesDetails));
         }
     }
 
     /** Reads the value at {@code offset} again, for its key, the fields of a receipt, and the presence of others. */
-    private static Receipt readInvalidReceipt(byte[] json, int offset, String firstError) throws IOException {
+    private static Receipt readInvalidReceipt(byte[] json, int offset, String firstError, ReceiptFields fields)
+            throws IOException {
         String reason = firstError;
         String idempotencyKey = "";
-        ReceiptFields fields = new ReceiptFields();
         boolean mayBeReplacement = false;
         boolean hasAmount = false;
         try (JsonParser parser = MalformedJson.LENIENT_FACTORY.createParser(json, offset, json.length - offset)) {
@@ -215,12 +230,15 @@ public final class ProviderJson {
                             idempotencyKey, fields.receiptId, fields.returnedReceiptId, fields.code, !hasAmount))
                     .setInvalidReason("it returns receipt_id=%s, and %s".formatted(fields.returnedReceiptId, reason));
         }
-        return receipt.build();
+        return fields.addDetails(receipt.build());
     }
 
-    private static Receipt readReceipt(JsonParser parser) throws IOException, InvalidPayoutException {
-        ReceiptFields fields = new ReceiptFields();
+    private static Receipt readReceipt(JsonParser parser, ReceiptFields fields)
+            throws IOException, InvalidPayoutException {
         PayoutRequest echoedRequest = PayoutJson.readEmbeddedRequest(parser, fields);
+        if (!fields.origin.isEmpty()) {
+            echoedRequest = echoedRequest.toBuilder().setOrigin(fields.origin).build();
+        }
         requireField("receipt_id", !fields.receiptId.isEmpty());
         PayoutValidator.validateKey("idempotency_key", echoedRequest.getIdempotencyKey());
         PayoutValidator.validateAccountId("account_id", echoedRequest.getAccountId());
@@ -253,6 +271,43 @@ public final class ProviderJson {
         private String result = "";
         private String code = "";
         private String returnedReceiptId = "";
+        private String origin = "";
+        private final ReceiptDetails.@Nullable Builder details;
+        private boolean isBroken;
+
+        ReceiptFields(boolean includesDetails) {
+            details = includesDetails ? ReceiptDetails.newBuilder() : null;
+        }
+
+        Receipt addDetails(Receipt receipt) {
+            if (details == null) {
+                return receipt;
+            }
+            if (isBroken) {
+                details.setAmountMinor(0);
+            }
+            return receipt.toBuilder()
+                    .setDetails(details.setIsReturn(result.equals("returned")))
+                    .build();
+        }
+
+        private static void readDetail(String name, JsonParser parser, ReceiptDetails.Builder details)
+                throws IOException {
+            switch (name) {
+                case "received_at" ->
+                    details.setReceivedAt(Ascii.truncate(parser.getValueAsString(""), MAX_CODE_LENGTH, "..."));
+                case "currency" ->
+                    details.setCurrency(Ascii.truncate(parser.getValueAsString(""), MAX_CODE_LENGTH, "..."));
+                case "amount_minor" -> {
+                    if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+                        boolean isLong = parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                                && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+                        details.setAmountMinor(isLong ? Math.max(0, parser.getLongValue()) : 0);
+                    }
+                }
+                default -> {}
+            }
+        }
 
         @Override
         public void readField(String name, JsonParser parser) throws IOException {
@@ -261,7 +316,14 @@ public final class ProviderJson {
                 case "result" -> result = Ascii.toLowerCase(parser.getValueAsString(""));
                 case "code" -> code = Ascii.truncate(parser.getValueAsString(""), MAX_CODE_LENGTH, "...");
                 case "returned_receipt_id" -> returnedReceiptId = parser.getValueAsString("");
-                default -> {}
+                case OriginTag.JSON_FIELD ->
+                    origin = Ascii.truncate(parser.getValueAsString(""), MAX_CODE_LENGTH, "...");
+                case BrokenEntries.MARKER_FIELD -> isBroken = true;
+                default -> {
+                    if (details != null) {
+                        readDetail(name, parser, details);
+                    }
+                }
             }
             parser.skipChildren();
         }

@@ -6,6 +6,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientConnection;
+import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpConnectOptions;
 import java.net.ConnectException;
 import java.util.Deque;
@@ -67,7 +68,7 @@ final class WarmConnectionPool {
     private volatile String lastFailure = "";
 
     WarmConnectionPool(Vertx vertx, HttpConnectOptions connectOptions) {
-        this.client = vertx.createHttpClient();
+        this.client = vertx.createHttpClient(new HttpClientOptions().setDecompressionSupported(true));
         this.connectOptions = connectOptions;
     }
 

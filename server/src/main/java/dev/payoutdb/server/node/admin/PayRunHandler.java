@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.admin;
 
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
@@ -94,6 +95,7 @@ public final class PayRunHandler {
         StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
         PayRunReply.Builder reply = readManifest(payRunId)
                 .setHasUnclaimedPayouts(state.getHeader().getUnclaimedRebuiltCount() > 0)
+                .setHasOwnUnclaimedPayouts(state.countUnclaimedPayouts(OriginTag.hashPayRun(payRunId)) > 0)
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders()
                         || state.getLedgers().findOpenForced().isPresent());
         return run == null

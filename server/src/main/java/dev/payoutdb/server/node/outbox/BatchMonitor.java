@@ -285,6 +285,8 @@ public final class BatchMonitor {
         return receipt.toBuilder()
                 .clearRequestHash()
                 .clearPaymentHash()
+                .clearOrigin()
+                .clearIsForeign()
                 .clearBody()
                 .build();
     }

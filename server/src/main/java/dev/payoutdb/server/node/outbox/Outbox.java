@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Handover;
@@ -14,6 +15,7 @@ import dev.payoutdb.core.proto.Pull;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
@@ -22,6 +24,7 @@ import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.outbox.Puller.HeldPull;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.BankState;
+import dev.payoutdb.server.node.state.OriginRules;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
@@ -293,10 +296,17 @@ public final class Outbox implements StateListener {
                     BankState.getIdentity(state, request.getPull().getProvider()));
         }
         long bodyBytes = 0;
+        boolean sendsOrigins = !members.isEmpty()
+                && OriginRules.sendsOrigins(state, request.getPull().getProvider());
         for (String key : members) {
-            ByteString body = state.getPayoutView(key).getBody();
+            StoredPayoutOrBuilder payout = state.getPayoutView(key);
+            ByteString body = payout.getBody();
             checkState(!body.isEmpty(), "A member of the batch at position=%s has no body", batchPosition);
-            handover.addBodies(body);
+            handover.addBodies(
+                    sendsOrigins
+                            ? OriginTag.create(context.getTopology().getClusterId(), payout.getEvidence())
+                                    .appendTo(body)
+                            : body);
             bodyBytes += body.size();
         }
         handover.setBacklog(handover.getBacklog()

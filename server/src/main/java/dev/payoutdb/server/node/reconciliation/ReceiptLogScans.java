@@ -18,6 +18,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Configuration;
+import dev.payoutdb.server.node.state.OriginRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.writes.PayoutAppender;
@@ -205,6 +206,7 @@ final class ReceiptLogScans {
         private long lastPageAtMs;
         private ReceiptLogCursor startCursor = ReceiptLogCursor.getDefaultInstance();
         private boolean isPeriodic;
+        private boolean isEchoDisproven;
         private ReceiptLogCursor stableCursor;
 
         /** Whether the scan began after {@link #stableCursor}, which it therefore cannot advance. */
@@ -216,6 +218,9 @@ final class ReceiptLogScans {
         private long keylessCount;
 
         private long keylessGeneration;
+
+        /** The entries that the log had shown before this scan. */
+        private long knownOffset;
 
         /** An entry of the current page that has no key, and no known fingerprint. */
         private Optional<Receipt> unrecognizedEntry = Optional.empty();
@@ -229,6 +234,7 @@ final class ReceiptLogScans {
             keylessFingerprints.addAll(getProgress(provider).getKeylessFingerprintsList());
             keylessCount = getProgress(provider).getKeylessCount();
             keylessGeneration = getProgress(provider).getKeylessGeneration();
+            knownOffset = getProgress(provider).getCursor().getOffset();
         }
 
         void start(ReceiptLogCursor cursor, boolean isPeriodic) {
@@ -288,7 +294,7 @@ final class ReceiptLogScans {
         private void applyReceipts(List<Receipt> receipts) {
             boolean hasUnknownRange = state.getLedgers().findOpenForced().isPresent();
             List<Receipt> ownReceipts = new ArrayList<>();
-            for (Receipt receipt : receipts) {
+            for (Receipt receipt : verifyOrigins(receipts)) {
                 if (PayoutReturns.isKeyless(receipt)) {
                     // It is no arrival, so it proves no restore. One shard raises the alarm, in case none has its
                     // payout.
@@ -326,6 +332,19 @@ final class ReceiptLogScans {
             }
             verifier.verifyLogPage(ownReceipts);
             log.check().recordLoggedReceipts(ownReceipts);
+        }
+
+        /** Returns {@code receipts}, which stay marked as foreign only if a lost payout's receipt cannot be among them. */
+        private List<Receipt> verifyOrigins(List<Receipt> receipts) {
+            List<Receipt> foreign =
+                    receipts.stream().filter(Receipt::getIsForeign).toList();
+            isEchoDisproven |=
+                    foreign.stream().anyMatch(receipt -> OriginRules.disprovesEcho(state, provider, receipt));
+            return foreign.isEmpty() || (!isEchoDisproven && OriginRules.trustsOrigins(state, provider))
+                    ? receipts
+                    : receipts.stream()
+                            .map(receipt -> receipt.toBuilder().clearIsForeign().build())
+                            .toList();
         }
 
         /** Returns whether {@code receipt} may be new. Entries without an ID cannot be told apart. */
@@ -408,10 +427,11 @@ final class ReceiptLogScans {
                     }));
         }
 
-        /** A scan repeats the entries after the stable cursor, so one without a key is new only if their count has grown. */
+        /** A scan repeats entries, so one without a key is new only if their count has grown, and it follows those that were read. */
         private void compareKeylessCount(ReceiptPage page) {
             long knownCount = page.getRestarted() ? 0 : keylessCount;
-            if (page.getKeylessCount() > knownCount) {
+            knownOffset = page.getRestarted() ? 0 : knownOffset;
+            if (page.getKeylessCount() > knownCount && page.getKeylessEndOffset() > knownOffset) {
                 unrecognizedEntry.ifPresent(
                         entry -> restoreDetector.observeUnknownKey(entry, ReceiptVerifier.PROVIDER_SOURCE));
             }
@@ -491,6 +511,8 @@ final class ReceiptLogScans {
                             || page.getLogCursor().getOffset() == 0
                             || confirmOtherShardsRead(bankFirstPosition));
             ReceiptLogProgress.Builder builder = committed.toBuilder();
+            OriginRules.updateEcho(
+                    state, builder, page.getEchoesOrigins(), isEchoDisproven, commitLog.getEndPosition());
             log.check().writeProgress(builder);
             log.rereader().writeProgress(builder);
             ReceiptLogProgress progress = builder.setReadAfterPosition(

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Looks up the receipts of the return period again and again, 1,000 at a time, because a bank may change or delete an entry
@@ -43,6 +44,9 @@ final class ReceiptRereader {
 
     /** The last lookup's part of a pass. */
     private double lastSliceFraction = 1;
+
+    /** The keys that the last lookup lacked. The next one repeats it, because a single answer may be from another server. */
+    private Set<String> suspectedKeys = Set.of();
 
     private boolean running;
 
@@ -129,12 +133,23 @@ final class ReceiptRereader {
                 isComplete -> {
                     running = false;
                     if (isComplete) {
-                        rereadIndex = nextIndex;
-                        expectedReceipts.stream()
-                                .filter(receipt ->
-                                        receipt.batchPosition() != 0 && missingKeys.remove(receipt.idempotencyKey()))
-                                .forEach(storedReceipts::reportMissing);
+                        completeLookup(
+                                expectedReceipts.stream()
+                                        .filter(receipt -> receipt.batchPosition() != 0
+                                                && missingKeys.remove(receipt.idempotencyKey()))
+                                        .toList(),
+                                nextIndex);
                     }
                 });
+    }
+
+    private void completeLookup(List<StoredReceipt> missingReceipts, long nextIndex) {
+        missingReceipts.stream()
+                .filter(receipt -> suspectedKeys.contains(receipt.idempotencyKey()))
+                .forEach(storedReceipts::reportMissing);
+        suspectedKeys = suspectedKeys.isEmpty()
+                ? missingReceipts.stream().map(StoredReceipt::idempotencyKey).collect(Collectors.toSet())
+                : Set.of();
+        rereadIndex = suspectedKeys.isEmpty() ? nextIndex : rereadIndex;
     }
 }

@@ -159,11 +159,16 @@ final class ReceiptVerifier {
         return contradictionCount;
     }
 
+    /** Returns whether {@code receipt}, which has no payout, rebuilds none. */
+    private boolean isUnexplainedInUnknownRange(Receipt receipt) {
+        return receipt.getIsForeign()
+                || !receipt.getReturnedReceiptId().isEmpty()
+                || state.getUnexplainedReceipts().hasForeignArrival(receipt.getIdempotencyKey());
+    }
+
     /** Returns {@code receipt} with a body that may become a payout, or as an invalid receipt if its echo cannot. */
     private Receipt normalizeEcho(Receipt receipt) {
-        if (receipt.getBody().isEmpty()
-                || !receipt.getReturnedReceiptId().isEmpty()
-                || state.getUnexplainedReceipts().hasForeignArrival(receipt.getIdempotencyKey())) {
+        if (receipt.getBody().isEmpty() || isUnexplainedInUnknownRange(receipt)) {
             return receipt;
         }
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
@@ -284,8 +289,7 @@ final class ReceiptVerifier {
             Receipt receipt, String source, long forcedEpoch, BatchOutcome.Builder outcome) {
         boolean isUnexplained = forcedEpoch == 0
                 ? state.getUnexplainedReceipts().isForeignKey(receipt.getIdempotencyKey())
-                : !receipt.getReturnedReceiptId().isEmpty()
-                        || state.getUnexplainedReceipts().hasForeignArrival(receipt.getIdempotencyKey());
+                : isUnexplainedInUnknownRange(receipt);
         if (isUnexplained) {
             unexplained.appendUnknownKey(receipt, source);
             return null;
@@ -309,7 +313,7 @@ final class ReceiptVerifier {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
         withholdReplacedPayout(request, receipt);
         withholdOtherReplacement(request, receipt, outcome);
-        appender.appendPayout(request, receipt.getBody(), forcedEpoch);
+        appender.appendRebuiltPayout(request, receipt, forcedEpoch);
         return addToOutcome(receipt, outcome);
     }
 

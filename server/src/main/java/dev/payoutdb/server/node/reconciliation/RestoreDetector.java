@@ -46,7 +46,7 @@ final class RestoreDetector {
     /** Considers a receipt without a payout or without a claim, and returns {@link #isRestoreDetected}. */
     @CanIgnoreReturnValue
     boolean observeUnknownKey(Receipt receipt, String source) {
-        if (!mayPrecedeCluster(source)
+        if (mayBeOwn(receipt, source)
                 && !state.getUnexplainedReceipts().belongsToOtherSystem(receipt.getIdempotencyKey())) {
             disproveAssumption("receipt_id=" + receipt.getReceiptId() + " is for a key that this shard does not know.");
         }
@@ -55,7 +55,7 @@ final class RestoreDetector {
 
     /** Considers the receipt of a payout that is in no batch, and returns {@link #isRestoreDetected}. */
     boolean observeUnsentPayout(Receipt receipt, String source) {
-        if (!mayPrecedeCluster(source)) {
+        if (mayBeOwn(receipt, source)) {
             disproveAssumption(
                     "receipt_id=" + receipt.getReceiptId() + " is for a payout that this shard has not sent.");
         }
@@ -63,9 +63,10 @@ final class RestoreDetector {
     }
 
     /** The first read of the log cannot tell the receipt of a lost send from one that precedes the cluster. */
-    private boolean mayPrecedeCluster(String source) {
-        return source.equals(ReceiptVerifier.PROVIDER_SOURCE)
-                && !state.getUnexplainedReceipts().hasReachedEnd();
+    private boolean mayBeOwn(Receipt receipt, String source) {
+        return !receipt.getIsForeign()
+                && (!source.equals(ReceiptVerifier.PROVIDER_SOURCE)
+                        || state.getUnexplainedReceipts().hasReachedEnd());
     }
 
     /** A primary that can still commit has no successor, so a later {@code knownEpoch} belongs to a lost history. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.EpochHistory;
@@ -298,6 +299,12 @@ public final class ShardState implements StateView {
     /** Returns the payout that {@code replacement} names in {@code replaces}. */
     public @Nullable StoredPayoutOrBuilder findReplacedPayout(PayoutEvidence replacement) {
         return replacement.getReplaces().isEmpty() ? null : findPayoutView(replacement.getReplaces());
+    }
+
+    /** Counts the rebuilt payouts that nobody has submitted again, and whose origin has {@code payRunHash}. */
+    public long countUnclaimedPayouts(String payRunHash) {
+        Int64Value count = tables.unclaimedCounts.find(payRunHash);
+        return count == null ? 0 : count.getValue();
     }
 
     public UnexplainedReceipts getUnexplainedReceipts() {

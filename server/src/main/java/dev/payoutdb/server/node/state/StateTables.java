@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.Int64Value;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredBatch;
@@ -64,6 +65,10 @@ public final class StateTables {
     final PositionTable<StoredLedger> ledgers;
     public final PositionTable<StoredOperatorAction> actions;
     final UnexplainedReceipts unexplainedReceipts;
+
+    /** The rebuilt payouts with an origin that nobody has submitted again, by the hash of their pay run. */
+    public final RowTable<Int64Value, Int64Value> unclaimedCounts;
+
     public final StateHeader.Builder header;
 
     private final List<WriteBackTable> tables;
@@ -124,7 +129,10 @@ public final class StateTables {
         historyIndexes = new HistoryIndexes(store);
         manifests = new ManifestTable(store, StateLayout.MANIFEST_KEY_PREFIX, StateLayout.MANIFEST_PREFIX);
         payRuns = new PayRunTable(store, StateLayout.PAY_RUN_PREFIX, 's', 'j');
+        unclaimedCounts = new RowTable<>(
+                store, StateLayout.UNCLAIMED_COUNT_PREFIX, RowTable.Codec.createForMessage(Int64Value.parser()));
         tables = Lists.newArrayList(
+                unclaimedCounts,
                 failed.getTable(),
                 conflicts.getTable(),
                 changes.getTable(),

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.writes;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.Reissues;
@@ -226,15 +227,21 @@ public final class PayoutAppender implements StateListener {
     }
 
     /**
-     * Appends a payout for a key that has none, applied or not, and returns its position.
+     * Appends the payout of {@code receipt}, whose key has none, applied or not, and returns its position.
      *
-     * @param forcedLedgerEpoch the forced ledger in whose unknown range the payout was lost, or 0
+     * @param forcedLedgerEpoch the forced ledger in whose unknown range the payout was lost
      */
-    public long appendPayout(PayoutRequest request, ByteString body, long forcedLedgerEpoch) {
-        return appendPayout(PayoutSubmission.createUnlabelled(request), body, 0, forcedLedgerEpoch);
+    public long appendRebuiltPayout(PayoutRequest request, Receipt receipt, long forcedLedgerEpoch) {
+        String origin = OriginTag.parse(receipt.getOrigin())
+                .filter(tag -> tag.isOfCluster(state.getHeader().getClusterId()))
+                .map(OriginTag::format)
+                .orElse("");
+        return appendPayout(
+                PayoutSubmission.createUnlabelled(request), receipt.getBody(), 0, forcedLedgerEpoch, origin);
     }
 
-    long appendPayout(PayoutSubmission submission, ByteString body, long submissionId, long forcedLedgerEpoch) {
+    long appendPayout(
+            PayoutSubmission submission, ByteString body, long submissionId, long forcedLedgerEpoch, String origin) {
         PayoutRequest request = submission.request();
         long position = commitLog.append(
                 LogRecord.newBuilder()
@@ -253,6 +260,7 @@ public final class PayoutAppender implements StateListener {
                                 .setSubmittedBy(submission.submittedBy())
                                 .setSplit(submission.split())
                                 .setSubmissionId(submissionId)
+                                .setOrigin(origin)
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
                 body);
         unappliedPayouts.put(

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
@@ -240,7 +241,7 @@ public final class WriteHandler {
             staleWritesByAccount.put(request.getAccountId(), request);
             return () -> STALE_CLAIM;
         }
-        long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0);
+        long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0, "");
         return () -> acknowledgePayout(key, position);
     }
 
@@ -392,6 +393,9 @@ public final class WriteHandler {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), body);
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), existing.getBody());
         return PaymentHash.compute(request).equals(PaymentHash.compute(echo))
-                && EchoedReferences.matchesReference(echo.getReference(), request.getReference());
+                && OriginTag.parse(existing.getEvidence().getOrigin())
+                        .map(origin -> origin.matchesRequest(body))
+                        .orElseGet(
+                                () -> EchoedReferences.matchesReference(echo.getReference(), request.getReference()));
     }
 }

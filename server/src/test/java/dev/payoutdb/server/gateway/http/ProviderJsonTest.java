@@ -64,13 +64,13 @@ class ProviderJsonTest {
     void readsAReplyWhoseLastStringEndsInABackslash() {
         byte[] json = "{\"data\": [{\"idempotency_key\": \"a\", \"name\": \"A\\\"}]}".getBytes(StandardCharsets.UTF_8);
 
-        assertThat(ProviderJson.decodeReceipts(json, "data", true))
+        assertThat(ProviderJson.decodeReceipts(json, "data", true, false))
                 .isInstanceOfSatisfying(
                         ReadResult.Page.class,
                         page -> assertThat(page.receipts())
                                 .extracting(Receipt::getIdempotencyKey)
                                 .containsExactly("a"));
-        assertThat(ProviderJson.decodeReceipts(json, "data", false)).isInstanceOf(ReadResult.Failed.class);
+        assertThat(ProviderJson.decodeReceipts(json, "data", false, false)).isInstanceOf(ReadResult.Failed.class);
     }
 
     @Test

@@ -2,6 +2,8 @@ package dev.payoutdb.server.node.state.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Int64Value;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.KeyClaim;
@@ -114,7 +116,12 @@ public final class TableRows implements ShardRows {
                 && !Ledger.isOfEarlierRules(state.ledgers.find(payout.getCommitEpoch()))
                 && !isPayRunImplied(payout)) {
             StateHeader.Builder header = state.tables.header;
-            header.setUnclaimedRebuiltCount(header.getUnclaimedRebuiltCount() + change);
+            OriginTag.parse(payout.getEvidence().getOrigin())
+                    .map(OriginTag::payRunHash)
+                    .ifPresentOrElse(
+                            hash -> state.tables.unclaimedCounts.add(
+                                    hash, Int64Value.of(state.countUnclaimedPayouts(hash) + change)),
+                            () -> header.setUnclaimedRebuiltCount(header.getUnclaimedRebuiltCount() + change));
         }
     }
 

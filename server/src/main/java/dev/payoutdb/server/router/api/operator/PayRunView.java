@@ -47,9 +47,11 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         return shards.replies().values().stream().anyMatch(PayRunReply::getMayLackManifest);
     }
 
-    /** A run that may have had rows in an unknown range may own any rebuilt payout that nobody has submitted again. */
+    /** A run that may have had rows in an unknown range may own any rebuilt payout that nobody has submitted again, unless its origin tells. */
     private boolean mayOwnUnclaimedPayouts() {
-        return shards.replies().values().stream().anyMatch(PayRunReply::getHasUnclaimedPayouts) && mayHaveLostRows();
+        return shards.replies().values().stream()
+                .anyMatch(reply ->
+                        reply.getHasOwnUnclaimedPayouts() || (reply.getHasUnclaimedPayouts() && mayHaveLostRows()));
     }
 
     private boolean mayHaveLostRows() {
