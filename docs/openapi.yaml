@@ -1611,10 +1611,6 @@ components:
             oneOf: [{required: [idempotency_keys]}, {required: [error]}]
             properties:
               idempotency_keys: {type: array, items: {$ref: '#/components/schemas/IdempotencyKey'}}
-              cancelled_run_keys:
-                description: The account's last 16 payouts in cancelled pay runs, of any age. It is absent if there is none.
-                type: array
-                items: {$ref: '#/components/schemas/IdempotencyKey'}
               error: {$ref: '#/components/schemas/Problem'}
     PayoutLookup:
       type: object

@@ -9,7 +9,6 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,7 +29,6 @@ final class ClientRead {
     private @Nullable WholeTokenCheck lostClaimCheck;
     private @Nullable WholeTokenCheck unknownEntryCheck;
     private @Nullable Boolean hasUnknownEntry;
-    private boolean showsCancelledRunKeys;
 
     ClientRead(Environment environment, ReadDispatcher dispatcher, ShardHints hints, ReadOptions options) {
         this.hints = hints;
@@ -183,12 +181,6 @@ final class ClientRead {
                                 : createNotFound("No account has this ID."))));
     }
 
-    /** Lists the {@code limit} newest payouts, for a reply that also shows {@link PayoutPage#cancelledRunKeys}. */
-    void listPayoutsWithCancelledRunKeys(String accountId, int limit, Consumer<Result<PayoutPage>> callback) {
-        showsCancelledRunKeys = true;
-        listPayouts(accountId, "", limit, new ArrayList<>(), callback);
-    }
-
     /** Appends payouts to {@code page}, from {@code cursor} or, if that is empty, from the newest. */
     void listPayouts(
             String accountId,
@@ -211,19 +203,9 @@ final class ClientRead {
             page.addAll(result.getPayoutsList());
             String nextKey = page.getLast().getPreviousKey();
             if (nextKey.isEmpty() || page.size() >= limit) {
-                callback.accept(new Result.Success<>(
-                        new PayoutPage(page, nextKey.isEmpty() ? null : nextKey, result.getCancelledRunKeysList())));
+                callback.accept(new Result.Success<>(new PayoutPage(page, nextKey.isEmpty() ? null : nextKey)));
             } else {
-                listPayouts(
-                        accountId,
-                        nextKey,
-                        limit,
-                        page,
-                        rest -> callback.accept(
-                                rest instanceof Result.Success<PayoutPage>(PayoutPage whole)
-                                        ? new Result.Success<>(new PayoutPage(
-                                                page, whole.nextCursor(), result.getCancelledRunKeysList()))
-                                        : rest));
+                listPayouts(accountId, nextKey, limit, page, callback);
             }
         });
         read.limit = limit - page.size();
@@ -278,14 +260,6 @@ final class ClientRead {
         }
         replyToken = replyToken.advance(
                 shard, new Epoch(epoch, result.getVersionEpochId()), version, result.getOriginFingerprint());
-        if (showsCancelledRunKeys && result.getCancelledRunKeysCount() > 0) {
-            // These keys have no version, so only the node's position covers them.
-            replyToken = replyToken.advance(
-                    shard,
-                    new Epoch(result.getCurrentEpoch(), result.getCurrentEpochId()),
-                    result.getCurrentPosition(),
-                    result.getOriginFingerprint());
-        }
     }
 
     private static <T> Result<T> createNotFound(String message) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An account's payouts, newest first. {@code nextCursor} is the key that begins the next page, if there is one.
- * Only the first page has the account's {@code cancelledRunKeys}.
+ *
  */
 public record PayoutPage(
-        List<StoredPayout> payouts, @Nullable String nextCursor, List<String> cancelledRunKeys) {}
+        List<StoredPayout> payouts, @Nullable String nextCursor) {}

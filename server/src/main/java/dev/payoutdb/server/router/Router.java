@@ -180,22 +180,20 @@ public final class Router {
 
     /** Reads the keys of the {@code limit} newest payouts of each account, newest first. */
     public void readAccountKeys(
-            List<String> accountIds, int limit, ReadOptions options, Consumer<BatchResponse<AccountKeys>> callback) {
+            List<String> accountIds, int limit, ReadOptions options, Consumer<BatchResponse<List<String>>> callback) {
         checkBatchSize(Math.multiplyExact(accountIds.size(), limit));
         ClientRead read = createRead(options);
-        BiConsumer<String, Consumer<Result<AccountKeys>>> accountReader = (accountId, onResult) ->
-                read.listPayoutsWithCancelledRunKeys(accountId, limit, result -> onResult.accept(selectKeys(result)));
+        BiConsumer<String, Consumer<Result<List<String>>>> accountReader = (accountId, onResult) -> read.listPayouts(
+                accountId, "", limit, new ArrayList<>(), result -> onResult.accept(selectKeys(result)));
         new BulkLookup<>(read, accountIds, accountReader, callback).startReads();
     }
 
-    private static Result<AccountKeys> selectKeys(Result<PayoutPage> result) {
+    private static Result<List<String>> selectKeys(Result<PayoutPage> result) {
         return switch (result) {
             case Result.Success<PayoutPage>(PayoutPage page) ->
-                new Result.Success<>(new AccountKeys(
-                        page.payouts().stream()
-                                .map(payout -> payout.getEvidence().getIdempotencyKey())
-                                .toList(),
-                        page.cancelledRunKeys()));
+                new Result.Success<>(page.payouts().stream()
+                        .map(payout -> payout.getEvidence().getIdempotencyKey())
+                        .toList());
             case Result.Failure<PayoutPage> failure -> new Result.Failure<>(failure.error());
         };
     }

@@ -14,16 +14,11 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.Total;
-import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
-import dev.payoutdb.server.router.AccountKeys;
-import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ErrorCode;
-import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
-import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.Cancellations;
@@ -35,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,66 +44,6 @@ class CancellationTest extends ForcedScenario {
     void start(long seed, ClusterConfig config) {
         super.start(seed, config);
         cancellations = new Cancellations(cluster, operator);
-    }
-
-    @SeededTest
-    void listsATooLatePayoutInItsAccountWhileTheFollowersLag(long seed) {
-        start(seed);
-        PayoutRequest line = submitPayout(RUN);
-        awaitState(line.getIdempotencyKey(), PayoutState.PAID);
-        cluster.runFor(1_000);
-        PacketFilter stall = stallReplication();
-        assertThat(cancelPayRun()).containsExactly(PayoutState.PAID);
-
-        Machine router = getMachine("router-west");
-        ReadOptions options =
-                new ReadOptions(SessionToken.createEmpty(cluster.getTopology().getClusterId()), OptionalLong.of(0));
-        List<Result<AccountKeys>> results = new ArrayList<>();
-        for (int index = 0; index < 10; index++) {
-            router.getLoop()
-                    .execute(() -> router.getRouter()
-                            .readAccountKeys(
-                                    List.of(line.getAccountId()),
-                                    1,
-                                    options,
-                                    response -> results.addAll(response.results())));
-            cluster.runFor(500);
-        }
-        runUntil("every lookup is answered", () -> results.size() == 10);
-
-        assertThat(results)
-                .allSatisfy(result -> assertThat(
-                                Results.findValue(result).orElseThrow().cancelledRunKeys())
-                        .containsExactly(line.getIdempotencyKey()));
-        stall.remove();
-    }
-
-    @SeededTest
-    void keepsListingATooLatePayoutToASessionThatHasSeenIt(long seed) {
-        start(seed);
-        PayoutRequest line = submitPayout(RUN);
-        awaitState(line.getIdempotencyKey(), PayoutState.PAID);
-        cluster.runFor(1_000);
-        PacketFilter stall = stallReplication();
-        assertThat(cancelPayRun()).containsExactly(PayoutState.PAID);
-
-        Machine router = getMachine("router-west");
-        SessionToken token = SessionToken.createEmpty(cluster.getTopology().getClusterId());
-        for (int index = 0; index < 10; index++) {
-            ReadOptions options = new ReadOptions(token, OptionalLong.empty());
-            List<BatchResponse<AccountKeys>> responses = new ArrayList<>();
-            router.getLoop()
-                    .execute(() -> router.getRouter()
-                            .readAccountKeys(List.of(line.getAccountId()), 1, options, responses::add));
-            runUntil("the lookup is answered", () -> !responses.isEmpty());
-
-            AccountKeys keys =
-                    Results.findValue(responses.getFirst().results().getFirst()).orElseThrow();
-            assertThat(keys.cancelledRunKeys()).containsExactly(line.getIdempotencyKey());
-            token = responses.getFirst().token();
-            cluster.runFor(500);
-        }
-        stall.remove();
     }
 
     @SeededTest

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -15,6 +17,7 @@ import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.history.ShardHistory;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.PayFileClient;
 import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import java.util.ArrayList;
@@ -91,13 +94,7 @@ class PayFileRecoveryTest extends PayFileScenario {
         runClient(createClient(declareRun("january"), BOB, ANN).killAfterRows(1));
         awaitState(BOB.deriveKey("january"), PayoutState.PAID);
 
-        ShardBackup.restoreCluster(cluster, backups);
-        cluster.healAll();
-        runUntil(
-                "every shard is restored",
-                () -> cluster.getShards().stream()
-                        .allMatch(shard -> cluster.getModel(shard).getEpoch() > 1));
-        confirmAndSignOff();
+        restoreCluster(backups);
 
         assertFindings(tryPay(declareRun("retry"), BOB.withAmount(1), ANN), Kind.REPEATED_WAGE);
         pay(declareRun("january"), BOB, ANN);
@@ -151,6 +148,41 @@ class PayFileRecoveryTest extends PayFileScenario {
         network.route(delayedWrite);
 
         assertPaymentCount(1, BOB);
+    }
+
+    @SeededTest
+    void findsALostFileByTheAccountOfAPayoutWithoutItsBody(long seed) {
+        startPayroll(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0));
+        setBankConnected(false);
+        cluster.runFor(3_000);
+        ShardBackup homeBackup = ShardBackup.create(cluster.getPrimary(HOME_SHARD));
+        PacketFilter stall = stallReplication();
+        pay(declareRun("january"), BOB);
+        cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        stall.remove();
+        awaitGapStatus(BOB.deriveKey("january"), GapStatus.UNRESOLVED);
+        cluster.runFor(3_000);
+        ShardBackup otherBackup = ShardBackup.create(cluster.getPrimary(OTHER_SHARD));
+
+        restoreCluster(HOME_SHARD == 0 ? List.of(homeBackup, otherBackup) : List.of(otherBackup, homeBackup));
+
+        assertFindings(tryPay(declareRun("retry"), BOB), Kind.REPEATED_WAGE);
+        pay(declareRun("january"), BOB);
+        assertPaymentCount(1, BOB);
+    }
+
+    private void restoreCluster(List<ShardBackup> backups) {
+        ShardBackup.restoreCluster(cluster, backups);
+        cluster.healAll();
+        runUntil(
+                "every shard is restored",
+                () -> cluster.getShards().stream()
+                        .allMatch(shard -> cluster.getModel(shard)
+                                .getLedgers()
+                                .lastEntry()
+                                .getValue()
+                                .isForced()));
+        confirmAndSignOff();
     }
 
     /** From now on, only the home shard's primary and the witnesses get that shard's records. */

@@ -106,12 +106,6 @@ abstract class PayRunCases {
                         .expectStatus(200)
                         .findValuesAsText("corrected_by"))
                 .containsExactly("right");
-        JsonNode accountKeys = client.post(
-                        "/v1/account-key-lookups?limit=1",
-                        Map.of("account_ids", List.of(payouts.getFirst().get("account_id"))))
-                .expectStatus(200);
-        assertThat(accountKeys.at("/results/0/cancelled_run_keys").valueStream().map(JsonNode::asText))
-                .contains("wrong-0");
         assertThat(run.get("totals").findValuesAsText("state")).containsExactly("paid", "cancelled");
         assertThat(run.get("totals").findValuesAsText("count")).containsExactly("2", "13");
         assertThat(run.get("owed")).isEmpty();

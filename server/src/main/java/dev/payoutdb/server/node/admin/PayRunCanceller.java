@@ -25,7 +25,7 @@ import java.util.Map;
 
 /**
  * Cancels pay runs. One record stops the run, and a sweep then updates its rows, so that every node shows them as
- * cancelled. The first sweep also lists each payout in its account's row. If a failover interrupts the sweep, the run stays stopped, and the client's retry completes it.
+ * cancelled. If a failover interrupts the sweep, the run stays stopped, and the client's retry completes it.
  */
 final class PayRunCanceller {
     private static final int KEYS_PER_RECORD = 1_000;
@@ -70,23 +70,17 @@ final class PayRunCanceller {
     }
 
     private void sweepPage(String payRunId, long afterPosition) {
-        boolean needsIndex =
-                !requireNonNull(state.getPayRuns().findPayRun(payRunId)).getAccountsIndexed();
-        List<IndexEntry> entries = needsIndex || hasSweepablePayout(payRunId)
+        List<IndexEntry> entries = hasSweepablePayout(payRunId)
                 ? state.getPayRuns().scanPayouts(payRunId, afterPosition, KEYS_PER_RECORD)
                 : List.of();
         if (entries.isEmpty()) {
-            if (needsIndex) {
-                commitLog.append(LogRecord.newBuilder()
-                        .setPayRunSweep(PayRunSweep.newBuilder().setIndexedPayRunId(payRunId)));
-            }
             List<Runnable> waiters = requireNonNull(waitersByPayRun.remove(payRunId));
             commitLog.awaitAllApplied(() -> waiters.forEach(Runnable::run));
             return;
         }
         List<String> keys = entries.stream().map(IndexEntry::idempotencyKey).toList();
         ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
-            appendSweep(keys, needsIndex);
+            appendSweep(keys);
             commitLog.awaitApplied(
                     recordPositions.size() > MAX_UNAPPLIED_RECORDS ? recordPositions.removeFirst() : 0,
                     () -> scheduleSweep(payRunId, entries.getLast().position()));
@@ -99,16 +93,14 @@ final class PayRunCanceller {
                         total -> total.getState() == PayoutState.PENDING || total.getState() == PayoutState.CANCELLED);
     }
 
-    private void appendSweep(List<String> keys, boolean needsIndex) {
+    private void appendSweep(List<String> keys) {
         PayoutEvent cancellation = new PayoutEvent.PayRunCancelled(Attribution.getDefaultInstance(), false);
         List<String> sweptKeys = keys.stream()
                 .filter(key -> PayoutLifecycle.from(state.getPayoutView(key)).isChangedBy(cancellation))
                 .toList();
-        if (needsIndex || !sweptKeys.isEmpty()) {
+        if (!sweptKeys.isEmpty()) {
             recordPositions.add(commitLog.append(LogRecord.newBuilder()
-                    .setPayRunSweep(PayRunSweep.newBuilder()
-                            .addAllIdempotencyKeys(sweptKeys)
-                            .addAllIndexedKeys(needsIndex ? keys : List.of()))));
+                    .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(sweptKeys))));
         }
     }
 }

@@ -27,7 +27,7 @@ final class HomeRows {
     private static final int ROWS_PER_TURN = WageClaims.PAGE_ROW_COUNT;
     private static final int RECORD_BYTES = 128 << 10;
     private static final int MAX_UNAPPLIED_BYTES = 4 << 20;
-    private static final int MAX_QUEUED_ROWS = 100_000;
+
     private static final long STALL_RETRY_MS = 20;
 
     private record Task(int rowCount, Runnable work) {}
@@ -43,7 +43,7 @@ final class HomeRows {
     private int unappendedBytes;
     private long unappliedBytes;
     private long lastPosition;
-    private long queuedRowCount;
+
     private boolean isTurnScheduled;
 
     HomeRows(ShardState state, Scope scope, CommitLog commitLog, BooleanSupplier mayAppend) {
@@ -83,14 +83,10 @@ final class HomeRows {
         commitWaiters.add(callback);
     }
 
-    boolean isOverloaded() {
-        return queuedRowCount > MAX_QUEUED_ROWS;
-    }
-
     /** Queues {@code work}, which handles about {@code rowCount} rows. */
     void queueTask(int rowCount, Runnable work) {
         tasks.add(new Task(Math.max(1, rowCount), work));
-        queuedRowCount += tasks.getLast().rowCount();
+
         scheduleTurn(0);
     }
 
@@ -105,7 +101,7 @@ final class HomeRows {
         boolean isStalled = unappliedBytes > MAX_UNAPPLIED_BYTES || !mayAppend.getAsBoolean();
         for (int rowCount = 0; !isStalled && rowCount < ROWS_PER_TURN && !tasks.isEmpty(); ) {
             Task task = tasks.removeFirst();
-            queuedRowCount -= task.rowCount();
+
             rowCount += task.rowCount();
             task.work().run();
             allowCommit();

@@ -25,6 +25,15 @@ import java.util.function.Consumer;
 
 /** Answers the routers' requests about files, on the primary of an employer's home shard. docs/architecture.md has the protocol. */
 public final class PayFileService {
+    /** The serialized bytes of the unanswered requests, which take several times as much heap. */
+    private static final int MAX_OPEN_BYTES = 8 << 20;
+
+    /** A larger request may use only half of that, so that large files cannot exclude small ones. */
+    private static final int MAX_SMALL_REQUEST_BYTES = 32 << 10;
+
+    /** What the smallest request counts as. */
+    private static final int REQUEST_OVERHEAD_BYTES = 256;
+
     private final ShardContext context;
     private final Scope scope;
     private final CommitLog commitLog;
@@ -32,6 +41,7 @@ public final class PayFileService {
     private final Home home;
     private final DeclaredFiles declaredFiles;
     private final HomeRebuild rebuild;
+    private long openBytes;
 
     /** @param isDraining tells whether a switchover waits for the log to end */
     public PayFileService(ShardContext context, Scope scope, CommitLog commitLog, BooleanSupplier isDraining) {
@@ -68,6 +78,20 @@ public final class PayFileService {
 
     /** An admission is never revoked, except by a forced epoch, which fences it. So no answer needs a proof of the epoch. */
     public void handleRequest(PayFileRequest request, Consumer<AdminReply.Builder> onComplete) {
+        int byteCount = REQUEST_OVERHEAD_BYTES + request.getSerializedSize();
+        if (openBytes >= (byteCount > MAX_SMALL_REQUEST_BYTES ? MAX_OPEN_BYTES / 2 : MAX_OPEN_BYTES)
+                || !commitLog.acceptsWrites()) {
+            onComplete.accept(createRefusal("The home shard is overloaded, or its witnesses are full."));
+            return;
+        }
+        openBytes += byteCount;
+        queueRequest(request, reply -> {
+            openBytes -= byteCount;
+            onComplete.accept(reply);
+        });
+    }
+
+    private void queueRequest(PayFileRequest request, Consumer<AdminReply.Builder> onComplete) {
         Consumer<PayFileReply> reply = content -> onComplete.accept(AdminReply.newBuilder()
                 .setResult(AdminResult.getDefaultInstance())
                 .setPayFile(content));
@@ -75,8 +99,6 @@ public final class PayFileService {
         if (!isHome() || !request.getEmployer().equals(WageClaims.DEFAULT_EMPLOYER)) {
             reply.accept(PayFileReplies.createError(Code.NOT_FOUND, "", "This shard is not the employer's home.")
                     .build());
-        } else if (rows.isOverloaded() || !commitLog.acceptsWrites()) {
-            onComplete.accept(createRefusal("The home shard is overloaded, or its witnesses are full."));
         } else if (request.hasAdmit()) {
             admitRuns(request.getAdmit(), reply, refuseSeal);
         } else {

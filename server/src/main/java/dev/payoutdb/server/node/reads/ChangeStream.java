@@ -45,7 +45,7 @@ final class ChangeStream {
         }
     }
 
-    void recordAccount(String accountId, long position) {
+    private void recordAccount(String accountId, long position) {
         if (log != null) {
             log.add(ChangeHashes.hashAccount(accountId), position);
         }

@@ -245,7 +245,6 @@ final class ReadEvaluator {
                         return false;
                     }
                     firstKey = account.getNewestKey();
-                    result.addAllCancelledRunKeys(account.getCancelledRunKeysList());
                 }
                 int limit = Math.clamp(query.getLimit(), 1, MAX_PAGE_SIZE);
                 return findPayouts(query.getAccountId(), firstKey, limit, result);

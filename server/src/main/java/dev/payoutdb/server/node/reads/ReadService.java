@@ -77,11 +77,6 @@ public final class ReadService implements StateListener {
     }
 
     @Override
-    public void onAccountChanged(String accountId, long position) {
-        changes.recordAccount(accountId, position);
-    }
-
-    @Override
     public void onApplied() {
         changes.synchronize();
         prover.completeProofs();

@@ -12,9 +12,6 @@ public interface StateListener {
     /** The record at {@code position} created or changed {@code payout}, and with it its account. {@code payout} is a live row, and must not be kept. */
     default void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {}
 
-    /** The record at {@code position} changed the row of {@code accountId}, and the version of none of its payouts. */
-    default void onAccountChanged(String accountId, long position) {}
-
     /** The record at {@code position} closed {@code batch} with {@code outcome}, whose receipts are applied. */
     default void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {}
 

@@ -158,10 +158,6 @@ final class LegacyCancellationTransitions {
                 stopWithPayRun(state.getPayoutView(key), requester, stamp);
             }
         }
-        sweep.getIndexedKeysList().forEach(key -> rows.addCancelledRunKey(state.getPayoutView(key), stamp));
-        if (!sweep.getIndexedPayRunId().isEmpty()) {
-            state.getPayRuns().markAccountsIndexed(sweep.getIndexedPayRunId());
-        }
     }
 
     private void stopWithPayRun(StoredPayoutOrBuilder payout, Attribution requester, RecordStamp stamp) {
@@ -200,9 +196,6 @@ final class LegacyCancellationTransitions {
             PayoutEvidence evidence = payout.getEvidence();
             rows.addToPayRun(payout);
             Attribution requester = payRuns.findCancellation(evidence);
-            if (requester != null && rules.usesRulesOfVersion4()) {
-                rows.addCancelledRunKey(payout, stamp);
-            }
             if (requester != null && LegacyPayoutRules.isProvenUnsent(payout)) {
                 stopWithPayRun(payout, requester, stamp);
             }

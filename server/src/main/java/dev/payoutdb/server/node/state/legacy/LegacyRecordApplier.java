@@ -143,9 +143,6 @@ public final class LegacyRecordApplier {
             LegacyCancellationTransitions.markCancelled(payout, runCancellation);
         }
         updater.insert(payout, stamp);
-        if (runCancellation != null && rules.usesRulesOfVersion4()) {
-            rows.addCancelledRunKey(payout, stamp);
-        }
         unexplained.applyEarlierFindings(evidence, stamp);
         unexplained.removeConflictsOfLinkedChain(evidence, stamp);
         if (!evidence.getReplaces().isEmpty() && !payout.getReplacedBy().isEmpty()) {

@@ -194,10 +194,6 @@ public final class PayRunTable {
         }
     }
 
-    public void markAccountsIndexed(String payRunId) {
-        openForUpdate(payRunId).row.setAccountsIndexed(true);
-    }
-
     public void applyClosure(PayRunClosure closure) {
         StoredPayRun stored = runs.find(closure.getPayRunId());
         if (stored == null || !stored.hasCancelledBy()) {

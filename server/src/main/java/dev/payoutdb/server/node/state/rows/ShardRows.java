@@ -58,9 +58,6 @@ public interface ShardRows {
     /** Counts {@code payout} in the pay run that its evidence has just been given. */
     void addToPayRun(StoredPayoutOrBuilder payout);
 
-    /** Lists {@code payout}, whose pay run is cancelled, in its account's row, so that later payouts cannot hide it from a corrected file. */
-    void addCancelledRunKey(StoredPayoutOrBuilder payout, RecordStamp stamp);
-
     /** Records that the record at {@code position} has the body of {@code idempotencyKey}. */
     void addPosition(long position, String idempotencyKey);
 

@@ -146,16 +146,6 @@ public final class TableRows implements ShardRows {
         updateAggregates(before, payout, stamp);
     }
 
-    @Override
-    public void addCancelledRunKey(StoredPayoutOrBuilder payout, RecordStamp stamp) {
-        PayoutEvidence evidence = payout.getEvidence();
-        requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
-                .addCancelledRunKey(evidence.getIdempotencyKey());
-        state.tables.accounts.pack(evidence.getAccountId());
-        state.getListeners().forEach(listener -> listener.onAccountChanged(evidence.getAccountId(), stamp.position()));
-        notifyListeners(payout, stamp);
-    }
-
     /** Returns the mutable row of {@code current}, which must be the payout's present row. */
     private StoredPayout.Builder openForUpdate(StoredPayoutOrBuilder current) {
         return current instanceof StoredPayout clean

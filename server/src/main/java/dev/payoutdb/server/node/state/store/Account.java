@@ -10,7 +10,6 @@ import dev.payoutdb.core.proto.StoredAccount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -20,14 +19,15 @@ public final class Account {
     private static final int MAX_SCALAR_BYTES = 40;
 
     private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
-    private static final int MAX_CANCELLED_RUN_KEYS = 16;
+
+    /** The field of {@link StoredAccount} that releases before 0.7.0 wrote, and that nothing reads. */
+    private static final int RETIRED_FIELD_NUMBER = 6;
 
     private final TotalSet totals = new TotalSet(List.of());
     private long payoutCount;
     private String newestKey = "";
     private long versionEpoch;
     private long version;
-    private List<String> cancelledRunKeys = List.of();
 
     public static Account decodeRow(byte[] row) {
         Account account = new Account();
@@ -40,8 +40,7 @@ public final class Account {
                     case StoredAccount.NEWEST_KEY_FIELD_NUMBER -> account.newestKey = input.readString();
                     case StoredAccount.VERSION_EPOCH_FIELD_NUMBER -> account.versionEpoch = input.readUInt64();
                     case StoredAccount.VERSION_FIELD_NUMBER -> account.version = input.readUInt64();
-                    case StoredAccount.CANCELLED_RUN_KEYS_FIELD_NUMBER ->
-                        account.addCancelledRunKey(input.readString());
+                    case RETIRED_FIELD_NUMBER -> input.skipField(tag);
                     default -> throw new IOException("Unknown tag=" + tag);
                 }
             }
@@ -54,9 +53,6 @@ public final class Account {
     /** Returns the bytes that Protobuf gives the {@link StoredAccount}. The account must have a payout. */
     public byte[] encodeRow() {
         int maxBytes = MAX_SCALAR_BYTES + MAX_UTF8_BYTES_PER_CHAR * newestKey.length() + totals.getMaxEncodedBytes();
-        for (String key : cancelledRunKeys) {
-            maxBytes += CodedOutputStream.computeStringSize(StoredAccount.CANCELLED_RUN_KEYS_FIELD_NUMBER, key);
-        }
         byte[] buffer = new byte[maxBytes];
         CodedOutputStream output = CodedOutputStream.newInstance(buffer);
         try {
@@ -65,9 +61,6 @@ public final class Account {
             output.writeByteArray(StoredAccount.NEWEST_KEY_FIELD_NUMBER, newestKey.getBytes(StandardCharsets.UTF_8));
             output.writeUInt64(StoredAccount.VERSION_EPOCH_FIELD_NUMBER, versionEpoch);
             output.writeUInt64(StoredAccount.VERSION_FIELD_NUMBER, version);
-            for (String key : cancelledRunKeys) {
-                output.writeString(StoredAccount.CANCELLED_RUN_KEYS_FIELD_NUMBER, key);
-            }
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode an account's row", e);
         }
@@ -76,17 +69,6 @@ public final class Account {
 
     public String getNewestKey() {
         return newestKey;
-    }
-
-    public void addCancelledRunKey(String key) {
-        if (cancelledRunKeys.isEmpty()) {
-            cancelledRunKeys = new ArrayList<>();
-        }
-        cancelledRunKeys.remove(key);
-        cancelledRunKeys.add(key);
-        if (cancelledRunKeys.size() > MAX_CANCELLED_RUN_KEYS) {
-            cancelledRunKeys.removeFirst();
-        }
     }
 
     public void addPayout(PayoutEvidence payout, PayoutState state, RecordStamp stamp) {

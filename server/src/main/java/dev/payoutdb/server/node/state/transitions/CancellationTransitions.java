@@ -49,10 +49,6 @@ final class CancellationTransitions {
                 stopWithPayRun(state.getPayoutView(key), requester, stamp);
             }
         }
-        sweep.getIndexedKeysList().forEach(key -> rows.addCancelledRunKey(state.getPayoutView(key), stamp));
-        if (!sweep.getIndexedPayRunId().isEmpty()) {
-            state.getPayRuns().markAccountsIndexed(sweep.getIndexedPayRunId());
-        }
     }
 
     private void stopWithPayRun(StoredPayoutOrBuilder payout, Attribution requester, RecordStamp stamp) {
@@ -80,9 +76,6 @@ final class CancellationTransitions {
             PayoutEvidence evidence = payout.getEvidence();
             rows.addToPayRun(payout);
             Attribution requester = payRuns.findCancellation(evidence);
-            if (requester != null) {
-                rows.addCancelledRunKey(payout, stamp);
-            }
             if (requester != null && PayoutRules.isProvenUnsent(payout)) {
                 stopWithPayRun(payout, requester, stamp);
             }

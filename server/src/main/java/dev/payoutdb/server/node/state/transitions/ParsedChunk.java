@@ -44,10 +44,8 @@ public record ParsedChunk(LogChunk chunk, List<LogRecord> records, List<ByteStri
                             .forEach(receipt -> addPayoutKey.accept(receipt.getIdempotencyKey()));
                 case RECOVERED_BODY ->
                     addPayoutKey.accept(record.getRecoveredBody().getIdempotencyKey());
-                case PAY_RUN_SWEEP -> {
+                case PAY_RUN_SWEEP ->
                     record.getPayRunSweep().getIdempotencyKeysList().forEach(addPayoutKey);
-                    record.getPayRunSweep().getIndexedKeysList().forEach(addPayoutKey);
-                }
                 case PAY_RUN_ADOPTION ->
                     record.getPayRunAdoption().getIdempotencyKeysList().forEach(addPayoutKey);
                 case PAYOUT_RETURN ->

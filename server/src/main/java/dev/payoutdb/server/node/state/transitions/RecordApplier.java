@@ -181,9 +181,6 @@ public final class RecordApplier {
             ledgers.addForcedEntry(payout, stamp);
         }
         rows.insertPayout(payout, true, stamp);
-        if (runCancellation != null) {
-            rows.addCancelledRunKey(payout, stamp);
-        }
         recordReissue(evidence, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
         if (!evidence.getReplaces().isEmpty() && !lifecycle.chain().replacedBy().isEmpty()) {

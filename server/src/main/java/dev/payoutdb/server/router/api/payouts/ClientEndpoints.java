@@ -12,7 +12,6 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.core.topology.Topology;
-import dev.payoutdb.server.router.AccountKeys;
 import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.PayoutPage;
 import dev.payoutdb.server.router.ReadOptions;
@@ -171,14 +170,9 @@ public final class ClientEndpoints {
     public void lookUpAccountKeys(Exchange exchange) {
         ReadOptions options = createReadOptions(exchange);
         int limit = exchange.getQuery().getLimit();
-        Continuation<List<Item<AccountKeys>>> reply =
-                results -> Item.replyResultFields(exchange, results, (json, keys) -> {
-                    JsonValues.writeStrings(json, "idempotency_keys", keys.newestKeys());
-                    if (!keys.cancelledRunKeys().isEmpty()) {
-                        JsonValues.writeStrings(json, "cancelled_run_keys", keys.cancelledRunKeys());
-                    }
-                });
-        BiConsumer<List<String>, Consumer<BatchResponse<AccountKeys>>> read = (accountIds, callback) -> admitRead(
+        Continuation<List<Item<List<String>>>> reply = results -> Item.replyResultFields(
+                exchange, results, (json, keys) -> JsonValues.writeStrings(json, "idempotency_keys", keys));
+        BiConsumer<List<String>, Consumer<BatchResponse<List<String>>>> read = (accountIds, callback) -> admitRead(
                 exchange,
                 accountIds.size() * limit,
                 () -> router.readAccountKeys(accountIds, limit, options, callback));

@@ -2,12 +2,12 @@ package dev.payoutdb.server.node.state.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.Total;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class AccountTest {
         Random random = new Random(1);
         TotalSet expectedTotals = new TotalSet(List.of());
         Account account = new Account();
-        List<String> cancelledRunKeys = new ArrayList<>();
+
         for (int payoutCount = 1; payoutCount <= 2_000; payoutCount++) {
             PayoutEvidence payout = PayoutEvidence.newBuilder()
                     .setIdempotencyKey("k" + "€".repeat(random.nextInt(200)))
@@ -31,11 +31,6 @@ class AccountTest {
             account.addPayout(payout, PayoutState.PENDING, stamp);
             account.movePayout(payout, PayoutState.PENDING, state, stamp);
             expectedTotals.add(payout, state, GapStatus.GAP_STATUS_UNSPECIFIED, 1);
-            if (payoutCount % 50 == 0) {
-                cancelledRunKeys.add(payoutCount + payout.getIdempotencyKey());
-                account.addCancelledRunKey(cancelledRunKeys.getLast());
-                account.addCancelledRunKey(cancelledRunKeys.getLast());
-            }
 
             byte[] row = account.encodeRow();
 
@@ -46,11 +41,10 @@ class AccountTest {
                             .setNewestKey(payout.getIdempotencyKey())
                             .setVersionEpoch(stamp.epoch())
                             .setVersion(stamp.position())
-                            .addAllCancelledRunKeys(cancelledRunKeys.subList(
-                                    Math.max(0, cancelledRunKeys.size() - 16), cancelledRunKeys.size()))
                             .build()
                             .toByteArray());
-            account = Account.decodeRow(row);
+            // Releases before 0.7.0 wrote keys in field 6.
+            account = Account.decodeRow(Bytes.concat(row, new byte[] {6 << 3 | 2, 1, 'k'}));
         }
     }
 
