@@ -243,6 +243,7 @@ class PayFileTest extends PayFileScenario {
     void deletesUnadmittedFilesAndExpiredClaims() {
         startPayroll(1);
         pay(declareRun("january"), ANN);
+        pay(declareRun("january"), ANN);
         long admittedRowCount = countHomeRows();
         PayFileClient refused = createClient(
                 declareRun("retry"),
@@ -261,7 +262,8 @@ class PayFileTest extends PayFileScenario {
 
         advanceClocks(35 * DAY_MS);
         cluster.runFor(61_000);
-        assertThat(countHomeRows()).isEqualTo(admittedRowCount - 1);
+        // The destination's row and the rerun's page are gone.
+        assertThat(countHomeRows()).isEqualTo(admittedRowCount - 2);
         pay(declareRun("january"), ANN);
         assertPaymentCount(1, ANN);
     }

@@ -17,6 +17,9 @@ final class PayRunHistory {
     /** The keys whose cancellation was acknowledged, or that were first submitted after their run's was. */
     final Set<String> cancelledKeys = new HashSet<>();
 
+    /** The acknowledged keys that repeat the wage of an earlier acknowledged one. */
+    final List<String> repeatedKeys = new ArrayList<>();
+
     /** The state that the change feed last showed for each key. */
     final Map<String, String> feedStates = new HashMap<>();
 
@@ -45,6 +48,8 @@ final class PayRunHistory {
         if (race.isWrittenOff() && hasArrived) {
             violations.add(Promise.API, "a written-off wage was sent", race.replacementKey());
         }
+    void checkRepetitions(Violations violations) {
+        repeatedKeys.forEach(key -> violations.add(Promise.API, "a wage was accepted under a second key", key));
     }
 
     void checkRun(String payRunId, FinalRun run, Violations violations) {

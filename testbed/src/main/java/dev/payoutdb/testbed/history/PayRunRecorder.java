@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A payroll client beside the load: it submits pay runs, cancels payouts and runs, and follows the change feed. */
+/** A payroll client beside the load: it submits and repeats pay runs, cancels payouts and runs, and follows the change feed. */
 public final class PayRunRecorder implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration RUN_INTERVAL = Duration.ofMillis(500);
@@ -50,6 +50,7 @@ public final class PayRunRecorder implements AutoCloseable {
             readFeed();
             String payRunId = "pay-run-" + runIndex;
             List<String> keys = submitPayouts(payRunId);
+            repeatWages(payRunId, keys);
             if (runIndex % 2 == 0) {
                 callApi("/v1/payout-cancellations", Map.of("idempotency_keys", keys, "reason", "chaos"))
                         .findValues("payout")
@@ -107,6 +108,20 @@ public final class PayRunRecorder implements AutoCloseable {
         return keys;
     }
 
+    /** Submits the acknowledged wages of {@code keys} again, under other keys and another run. */
+    private void repeatWages(String payRunId, List<String> keys) {
+        List<Map<String, Object>> requests = keys.stream()
+                .map(key -> {
+                    Map<String, Object> request = new HashMap<>(createRequest("repeated-" + payRunId, key));
+                    request.put("idempotency_key", "repeated-" + key);
+                    return request;
+                })
+                .toList();
+        callApi("/v1/payout-batches", Map.of("payouts", requests))
+                .findValues("payout")
+                .forEach(payout -> history.repeatedKeys.add(getKey(payout)));
+    }
+
     private List<JsonNode> submitBatch(Map<String, Object> batch) {
         return callApi("/v1/payout-batches", batch).findValues("error");
     }
@@ -162,6 +177,7 @@ public final class PayRunRecorder implements AutoCloseable {
         readFeed();
         Violations violations = new Violations();
         verdict.violations().forEach(violations::add);
+        history.checkRepetitions(violations);
         history.keysByRun.forEach(
                 (payRunId, keys) -> history.checkRun(payRunId, readFinalRun(payRunId, keys), violations));
         history.races.forEach(race -> PayRunHistory.checkRace(

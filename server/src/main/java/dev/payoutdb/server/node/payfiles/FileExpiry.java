@@ -44,7 +44,7 @@ final class FileExpiry {
             });
         } else if (expiredNumber < abandonedNumber
                 && isOlder(expiredNumber, UNADMITTED_RETENTION_MS + ClaimIndex.RETENTION_MS)) {
-            book.visitPages(expiredNumber, page -> pruneClaims(expiredNumber, page), () -> {
+            book.visitPages(expiredNumber, page -> expirePage(expiredNumber, page), () -> {
                 book.updateEmployer(changed -> changed.setExpiredThroughNumber(expiredNumber));
                 queueNextFile();
             });
@@ -59,7 +59,7 @@ final class FileExpiry {
         return !file.hasId() || home.context().getWallClockMs() - file.getCreatedAtMs() > ageMs;
     }
 
-    /** An admitted file keeps its rows, which a cancellation of any age needs, and loses only its findings. */
+    /** An admitted file loses only its findings. */
     private void deleteUnlessAdmitted(long fileNumber, Runnable onComplete) {
         StoredPayFile file = book.getFile(fileNumber);
         for (int pageNumber = 0; pageNumber < file.getStoredFindingPageCount(); pageNumber++) {
@@ -70,22 +70,19 @@ final class FileExpiry {
             return;
         }
         book.putFile(file.toBuilder().setState(State.EXPIRED));
-        book.visitPages(
-                fileNumber,
-                page -> {
-                    pruneClaims(fileNumber, page);
-                    book.deleteLastPage(fileNumber, page);
-                },
-                () -> {
-                    book.deleteFile(fileNumber);
-                    onComplete.run();
-                });
+        book.visitPages(fileNumber, page -> expirePage(fileNumber, page), () -> {
+            book.deleteFile(fileNumber);
+            onComplete.run();
+        });
     }
 
-    private void pruneClaims(long fileNumber, PayFilePage page) {
+    private void expirePage(long fileNumber, PayFilePage page) {
         for (WageClaim row : page.getRowsList()) {
             home.index().pruneRows(row.toBuilder().setFileNumber(fileNumber).build());
             book.getRows().allowCommit();
+        }
+        if (!book.getFile(fileNumber).getIsLinked()) {
+            book.deleteLastPage(fileNumber, page);
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.payfiles;
 
-import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
@@ -86,6 +85,7 @@ final class FileSeal {
 
     private final class Attempt implements RowCheck.Attempt {
         private final SealTally tally = new SealTally(book);
+        private final PageReader pages = new PageReader(book, fileNumber);
         private StoredPayFile file = StoredPayFile.getDefaultInstance();
         private StoredRunFiles run = StoredRunFiles.getDefaultInstance();
         private boolean hasAccountClaims;
@@ -140,13 +140,11 @@ final class FileSeal {
         }
 
         private void queueNextPage() {
-            int remainingCount = file.getRowCount() - tally.getRowCount();
-            queueStep(Math.min(remainingCount, WageClaims.PAGE_ROW_COUNT), this::matchPage);
+            pages.readNextPage(rows -> queueStep(rows.size(), () -> matchPage(rows)));
         }
 
-        private void matchPage() {
+        private void matchPage(List<WageClaim> rows) {
             int firstIndex = tally.getRowCount();
-            List<WageClaim> rows = book.getPage(fileNumber, firstIndex).getRowsList();
             if (rows.isEmpty() || firstIndex + rows.size() > file.getRowCount()) {
                 fail(
                         Code.PRECONDITION_FAILED,

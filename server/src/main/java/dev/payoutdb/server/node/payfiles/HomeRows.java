@@ -5,7 +5,9 @@ import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.HomeUpdate;
 import dev.payoutdb.core.proto.HomeUpdate.Change;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
@@ -30,9 +32,13 @@ final class HomeRows {
 
     private static final long STALL_RETRY_MS = 20;
 
+    /** Fewer rows are read on the event loop, which saves the switch of threads. */
+    private static final int MIN_READ_AHEAD_KEYS = 8;
+
     private record Task(int rowCount, Runnable work) {}
 
     private final ShardState state;
+    private final EventLoop loop;
     private final Scope scope;
     private final CommitLog commitLog;
     private final BooleanSupplier mayAppend;
@@ -46,8 +52,9 @@ final class HomeRows {
 
     private boolean isTurnScheduled;
 
-    HomeRows(ShardState state, Scope scope, CommitLog commitLog, BooleanSupplier mayAppend) {
-        this.state = state;
+    HomeRows(ShardContext context, Scope scope, CommitLog commitLog, BooleanSupplier mayAppend) {
+        state = context.getState();
+        loop = context.environment().loop();
         this.scope = scope;
         this.commitLog = commitLog;
         this.mayAppend = mayAppend;
@@ -61,6 +68,15 @@ final class HomeRows {
 
     ByteString getAppliedRow(ByteString key) {
         return state.getHomeTable().getRow(key);
+    }
+
+    /** Calls {@code onLoaded} once reading {@code keys} needs no disk access, possibly at once. */
+    void readAhead(List<ByteString> keys, Runnable onLoaded) {
+        if (keys.size() < MIN_READ_AHEAD_KEYS) {
+            onLoaded.run();
+        } else {
+            state.getHomeTable().readAhead(loop, keys, scope.guard(onLoaded));
+        }
     }
 
     /** Only a task may call this. An empty {@code value} deletes the row. */

@@ -49,7 +49,7 @@ public final class PayFileService {
         this.scope = scope;
         this.commitLog = commitLog;
         rows = new HomeRows(
-                context.getState(),
+                context,
                 scope,
                 commitLog,
                 () -> commitLog.acceptsWrites()

@@ -50,6 +50,15 @@ final class RunAdmitter {
 
     private void queueLookup(int firstIndex) {
         int endIndex = Math.min(run.getRowsCount(), firstIndex + WageClaims.PAGE_ROW_COUNT);
+        book.getRows()
+                .readAhead(
+                        run.getRowsList().subList(firstIndex, endIndex).stream()
+                                .map(row -> book.getManifestKey(row.getIdempotencyKey()))
+                                .toList(),
+                        () -> queueMatches(firstIndex, endIndex));
+    }
+
+    private void queueMatches(int firstIndex, int endIndex) {
         book.getRows().queueTask(endIndex - firstIndex, () -> {
             for (int index = firstIndex; index < endIndex; index++) {
                 if (!matchRow(index)) {

@@ -175,7 +175,8 @@ final class SealTally {
                 .filter(corrected -> !run.getCorrectsList().contains(corrected))
                 .forEach(run::addCorrects);
         if (newKeyCount > 0 || hasUnknownRow()) {
-            file.setPreviousFileNumber(run.getLastFileNumber());
+            file.setPreviousFileNumber(run.getLastFileNumber())
+                    .setIsLinked(!declared.getPayRunId().isEmpty());
             run.setKeyCount(run.getKeyCount() + newKeyCount)
                     .setLastFileNumber(file.getId().getNumber());
         }

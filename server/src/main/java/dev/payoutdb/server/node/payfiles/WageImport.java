@@ -154,7 +154,8 @@ final class WageImport {
                 .setState(State.ADMITTED)
                 .setReleasedAtMs(
                         wages.stream().mapToLong(Wage::getCreatedAtMs).max().orElseThrow())
-                .setPreviousFileNumber(run.getLastFileNumber()));
+                .setPreviousFileNumber(run.getLastFileNumber())
+                .setIsLinked(!payRunId.isEmpty()));
         book.updateRun(
                 payRunId,
                 changed -> changed.setLastFileNumber(fileNumber)

@@ -3,21 +3,51 @@ package dev.payoutdb.server.node.state.payrun;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.proto.HomeUpdate;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.node.state.store.WriteBackTable;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** The rows about the files of the employers whose home this shard is. Records carry whole rows, so this table interprets none. */
 public final class HomeTable implements WriteBackTable {
     /** The heap that a changed row takes beside its bytes. */
     private static final int ROW_OVERHEAD_BYTES = 150;
 
+    /** Rows that were read ahead and never used are dropped beyond this count. */
+    private static final int MAX_READ_AHEAD_ROWS = 16_384;
+
+    /** The event loop reads the rest of a larger load itself. */
+    private static final int MAX_LOAD_BYTES = 1 << 20;
+
+    /** A row that another thread reads. The event loop sets {@code isLoaded} afterward. */
+    private static final class Slot {
+        final ByteString key;
+
+        @Nullable
+        ByteString row;
+
+        boolean isLoaded;
+
+        Slot(ByteString key) {
+            this.key = key;
+        }
+    }
+
     private final KeyValueStore store;
+
+    /** Has only keys whose row in the store is current. A change or the first use removes its key. */
+    private final SequencedMap<ByteString, Slot> readAhead = new LinkedHashMap<>();
 
     // An empty value is a deletion.
     private Map<ByteString, ByteString> dirty = new HashMap<>();
@@ -31,6 +61,9 @@ public final class HomeTable implements WriteBackTable {
     public void applyUpdate(HomeUpdate update) {
         for (HomeUpdate.Change change : update.getChangesList()) {
             dirty.put(change.getKey(), change.getValue());
+            if (!readAhead.isEmpty()) {
+                readAhead.remove(change.getKey());
+            }
             dirtyBytes += ROW_OVERHEAD_BYTES
                     + change.getKey().size()
                     + change.getValue().size();
@@ -39,15 +72,50 @@ public final class HomeTable implements WriteBackTable {
 
     /** Returns the row of {@code key}, which is empty if there is none. */
     public ByteString getRow(ByteString key) {
-        ByteString row = dirty.get(key);
+        Slot slot = readAhead.isEmpty() ? null : readAhead.remove(key);
+        ByteString row = slot != null && slot.isLoaded ? slot.row : null;
+        if (row == null) {
+            row = dirty.get(key);
+        }
         if (row == null) {
             row = frozen.get(key);
         }
-        if (row != null) {
-            return row;
-        }
+        return row != null ? row : readStoredRow(key);
+    }
+
+    private ByteString readStoredRow(ByteString key) {
         byte[] stored = store.get(encodeKey(key));
         return stored == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(stored);
+    }
+
+    /** Reads the rows of {@code keys} on another thread, so that their next {@link #getRow} does not block the event loop. */
+    public void readAhead(EventLoop loop, List<ByteString> keys, Runnable onLoaded) {
+        List<Slot> slots = new ArrayList<>(keys.size());
+        for (ByteString key : keys) {
+            Slot slot = new Slot(key);
+            if (!dirty.containsKey(key) && !frozen.containsKey(key) && readAhead.putIfAbsent(key, slot) == null) {
+                slots.add(slot);
+            }
+        }
+        while (readAhead.size() > MAX_READ_AHEAD_ROWS) {
+            readAhead.pollFirstEntry();
+        }
+        loop.executeBlocking(() -> loadSlots(slots), () -> {
+            slots.forEach(slot -> slot.isLoaded = true);
+            onLoaded.run();
+        });
+    }
+
+    private void loadSlots(List<Slot> slots) {
+        try {
+            for (int index = 0, byteCount = 0; index < slots.size() && byteCount < MAX_LOAD_BYTES; index++) {
+                ByteString row = readStoredRow(slots.get(index).key);
+                slots.get(index).row = row;
+                byteCount += row.size();
+            }
+        } catch (DamagedStoreException _) {
+            // The remaining slots have no row, so the event loop meets the damage if it needs that row.
+        }
     }
 
     @Override
