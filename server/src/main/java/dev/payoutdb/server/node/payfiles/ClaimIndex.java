@@ -103,7 +103,7 @@ final class ClaimIndex {
 
     boolean isDeclared(Claims manifest, String payRunId) {
         return streamRunClaims(manifest, payRunId)
-                .anyMatch(claim -> book.getFile(claim).getOrigin() == Origin.DECLARED);
+                .anyMatch(claim -> !claim.getIsRejected() && book.getFile(claim).getOrigin() == Origin.DECLARED);
     }
 
     /** Adds {@code claim} to a list. A full one keeps its first claim, which is the one that most likely has the payout. */

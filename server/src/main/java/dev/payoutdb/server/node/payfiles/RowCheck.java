@@ -117,6 +117,9 @@ final class RowCheck {
         if (match == null) {
             // The account's shard refuses an invalid replacement by itself.
             chainKeys.add(row.getReplaces());
+            claim = claim.toBuilder()
+                    .setIsRejected(!result.getFound() || !result.getRefusal().isEmpty())
+                    .build();
             exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
             exemptRunIds.remove("");
         } else if (result.getFound() || !match.isGuessed()) {
@@ -173,13 +176,12 @@ final class RowCheck {
         isKnown = admitted.isPresent();
         if (admitted.isPresent()) {
             collisions.clear();
-            if (!payRunId.isEmpty() && !isDeclaredInRun && !isRepeatedKey) {
-                index.addPermanent(
-                        manifest,
-                        claim.toBuilder()
-                                .setReplaces(admitted.get().getReplaces())
-                                .setIsMatched(admitted.get().getIsMatched())
-                                .build());
+            claim = admitted.get().toBuilder()
+                    .setFileNumber(claim.getFileNumber())
+                    .setAttempt(claim.getAttempt())
+                    .build();
+            if (!payRunId.isEmpty() && !isRepeatedKey && (!isInRun || addsDeclaredKey())) {
+                index.addPermanent(manifest, claim);
             }
             return;
         }
@@ -376,7 +378,8 @@ final class RowCheck {
         return isInRun;
     }
 
-    boolean isDeclaredInRun() {
-        return isDeclaredInRun;
+    /** Returns whether the run, which does not yet, must have a payout with this key to be complete. */
+    boolean addsDeclaredKey() {
+        return !isDeclaredInRun && !claim.getIsRejected();
     }
 }

@@ -88,7 +88,7 @@ final class SealTally {
         runKeyCount += check.isInRun() ? 1 : 0;
         newKeyCount += check.isInRun() ? 0 : 1;
         addsWage |= !check.isInRun() && row.getReplaces().isEmpty();
-        if (!check.isDeclaredInRun()) {
+        if (check.addsDeclaredKey()) {
             undeclaredKeyCount++;
             undeclaredKeyHashSum += ManifestTable.hashKey(row.getIdempotencyKey());
         }

@@ -14,7 +14,9 @@ import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,6 +35,9 @@ final class WageClient {
 
     private final ShardContext context;
     private final Scope scope;
+
+    /** The node of each shard that answered last. */
+    private final Map<Integer, String> primariesByShard = new HashMap<>();
 
     WageClient(ShardContext context, Scope scope) {
         this.context = context;
@@ -85,7 +90,7 @@ final class WageClient {
                         .setMinimumEpoch(context.getState().getLedgers().getDataLossEpoch())
                         .build(),
                 onReply);
-        request.sendToAllNodes();
+        request.sendToNodes();
         return request;
     }
 
@@ -102,21 +107,30 @@ final class WageClient {
             this.onReply = onReply;
         }
 
-        void sendToAllNodes() {
-            retry = scope.schedule(RETRY_MS, this::sendToAllNodes);
-            for (ProcessSpec node : context.getTopology().getNodes(shard)) {
+        /** Asks the node that answered last, and all nodes after a timeout. */
+        void sendToNodes() {
+            String primary = primariesByShard.get(shard);
+            retry = scope.schedule(RETRY_MS, () -> {
+                primariesByShard.remove(shard);
+                sendToNodes();
+            });
+            List<String> nodes = primary != null
+                    ? List.of(primary)
+                    : Lists.transform(context.getTopology().getNodes(shard), ProcessSpec::name);
+            for (String node : nodes) {
                 scope.request(
-                        node.name(),
+                        node,
                         Envelope.newBuilder().setShard(shard).setWageQuery(query),
                         REPLY_TIMEOUT_MS,
-                        this::receiveReply,
+                        reply -> receiveReply(node, reply),
                         () -> {});
             }
         }
 
-        private void receiveReply(Envelope reply) {
+        private void receiveReply(String node, Envelope reply) {
             if (!isFinished) {
                 cancel();
+                primariesByShard.put(shard, node);
                 onReply.accept(reply.getWageReply());
             }
         }

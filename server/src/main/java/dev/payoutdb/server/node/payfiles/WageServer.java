@@ -63,7 +63,7 @@ public final class WageServer {
                 .setClaimShard(query.getHomeShard())
                 .setMinimumEpoch(query.getMinimumEpoch())
                 .build());
-        commitLog.confirmEpoch(() -> commitLog.awaitAllApplied(() -> {
+        Runnable answer = () -> {
             List<IndexEntry> entries = query.hasScanPayouts() ? listEntries(query.getScanPayouts()) : List.of();
             List<String> keys = Stream.concat(
                             entries.stream().map(IndexEntry::idempotencyKey),
@@ -74,7 +74,14 @@ public final class WageServer {
                     context.send(peer, Protos.createReply(envelope).setWageReply(answerQuery(query, entries)));
                 }
             }));
-        }));
+        };
+        if (query.getLookupsCount() > 0) {
+            // A deposed primary's answer is only old. That can keep a finding, and a replacement is checked again when
+            // it is written.
+            answer.run();
+        } else {
+            commitLog.confirmEpoch(() -> commitLog.awaitAllApplied(answer));
+        }
     }
 
     /** Returns false while a payout that the state lacks may have been paid. */
