@@ -161,8 +161,12 @@ class PayFileRecoveryTest extends PayFileScenario {
         cluster.getMachines(Site.EAST).forEach(Machine::destroy);
         stall.remove();
         awaitGapStatus(BOB.deriveKey("january"), GapStatus.UNRESOLVED);
-        cluster.runFor(3_000);
-        ShardBackup otherBackup = ShardBackup.create(cluster.getPrimary(OTHER_SHARD));
+        long position = cluster.getMonitor().getHistory(OTHER_SHARD).getCommittedPosition();
+runUntil("the new primary has written its state", () -> {
+byte[] header = cluster.getPrimary(OTHER_SHARD).getStore().get(ShardState.getHeaderKey());
+return header != null && ShardState.parseApplied(ByteString.copyFrom(header)).getPosition() >= position;
+});
+ShardBackup otherBackup = ShardBackup.create(cluster.getPrimary(OTHER_SHARD));
 
         restoreCluster(HOME_SHARD == 0 ? List.of(homeBackup, otherBackup) : List.of(otherBackup, homeBackup));
 
