@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
@@ -9,6 +10,7 @@ import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -162,11 +164,12 @@ class PayFileRecoveryTest extends PayFileScenario {
         stall.remove();
         awaitGapStatus(BOB.deriveKey("january"), GapStatus.UNRESOLVED);
         long position = cluster.getMonitor().getHistory(OTHER_SHARD).getCommittedPosition();
-runUntil("the new primary has written its state", () -> {
-byte[] header = cluster.getPrimary(OTHER_SHARD).getStore().get(ShardState.getHeaderKey());
-return header != null && ShardState.parseApplied(ByteString.copyFrom(header)).getPosition() >= position;
-});
-ShardBackup otherBackup = ShardBackup.create(cluster.getPrimary(OTHER_SHARD));
+        runUntil("the new primary has written its state", () -> {
+            byte[] header = cluster.getPrimary(OTHER_SHARD).getStore().get(ShardState.getHeaderKey());
+            return header != null
+                    && ShardState.parseApplied(ByteString.copyFrom(header)).getPosition() >= position;
+        });
+        ShardBackup otherBackup = ShardBackup.create(cluster.getPrimary(OTHER_SHARD));
 
         restoreCluster(HOME_SHARD == 0 ? List.of(homeBackup, otherBackup) : List.of(otherBackup, homeBackup));
 
