@@ -48,6 +48,8 @@ final class PayRunHistory {
         if (race.isWrittenOff() && hasArrived) {
             violations.add(Promise.API, "a written-off wage was sent", race.replacementKey());
         }
+    }
+
     void checkRepetitions(Violations violations) {
         repeatedKeys.forEach(key -> violations.add(Promise.API, "a wage was accepted under a second key", key));
     }
