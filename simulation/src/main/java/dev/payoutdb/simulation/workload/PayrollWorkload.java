@@ -75,20 +75,21 @@ public final class PayrollWorkload {
     /** Starts the traffic in half of the runs. It flows only while {@code isTrafficOn} holds. */
     public void startInSomeRuns(BooleanSupplier isTrafficOn) {
         if (random.nextBoolean()) {
-            scheduleStep(isTrafficOn);
+            start(MAX_INTERVAL_MS, RECENT_PAYROLL_COUNT, isTrafficOn);
         }
     }
 
-    private void scheduleStep(BooleanSupplier isTrafficOn) {
-        cluster.getWorld().scheduler().schedule(random.nextLong(MAX_INTERVAL_MS), () -> {
-            scheduleStep(isTrafficOn);
+    /** Takes steps at intervals below {@code maxIntervalMs}, each with a new payroll or one of the newest {@code recentCount}. */
+    public void start(long maxIntervalMs, int recentCount, BooleanSupplier isTrafficOn) {
+        cluster.getWorld().scheduler().schedule(random.nextLong(maxIntervalMs), () -> {
+            start(maxIntervalMs, recentCount, isTrafficOn);
             if (isTrafficOn.getAsBoolean()) {
-                takeStep(isTrafficOn);
+                takeStep(recentCount, isTrafficOn);
             }
         });
     }
 
-    private void takeStep(BooleanSupplier isTrafficOn) {
+    private void takeStep(int recentCount, BooleanSupplier isTrafficOn) {
         if (payrolls.isEmpty() || random.drawChance(0.25)) {
             Payroll payroll = createPayroll();
             sendFile(createVersion(payroll));
@@ -99,11 +100,13 @@ public final class PayrollWorkload {
             }
             return;
         }
-        Payroll payroll =
-                payrolls.get(payrolls.size() - 1 - random.nextInt(Math.min(payrolls.size(), RECENT_PAYROLL_COUNT)));
+        Payroll payroll = payrolls.get(payrolls.size() - 1 - random.nextInt(Math.min(payrolls.size(), recentCount)));
         if (!payroll.cancelledRunIds.isEmpty() && random.drawChance(0.7)) {
             for (int count = random.nextInt(1, 3); count > 0; count--) {
                 correctRun(payroll, payroll.wages, isTrafficOn);
+            }
+            if (random.nextBoolean()) {
+                sendFile(payroll.versions.getFirst());
             }
         } else if (random.drawChance(0.2)) {
             cancelRun(payroll);
@@ -187,9 +190,12 @@ public final class PayrollWorkload {
                 .killAfterRows(random.drawChance(0.4) ? random.nextInt(rowCount) : rowCount);
     }
 
-    /** The cancellation may miss shards. */
     private void cancelRun(Payroll payroll) {
-        String payRunId = payroll.name + "-v" + (random.drawChance(0.7) ? 0 : random.nextInt(payroll.runCount));
+        cancelRun(payroll, payroll.name + "-v" + (random.drawChance(0.7) ? 0 : random.nextInt(payroll.runCount)));
+    }
+
+    /** The cancellation may miss shards. */
+    private void cancelRun(Payroll payroll, String payRunId) {
         payroll.isCancellationRequested = true;
         Set<Integer> remainingShards = new HashSet<>(cluster.getShards());
         for (int shard : cluster.getShards()) {
@@ -207,6 +213,9 @@ public final class PayrollWorkload {
     private void correctRun(Payroll payroll, List<PayoutRequest> wages, BooleanSupplier isTrafficOn) {
         PayFile file = createFile(payroll, wages, wages.size(), List.of(random.drawElement(payroll.cancelledRunIds)));
         createClient(file).payFile(outcome -> {
+            if (outcome.isAdmitted() && isTrafficOn.getAsBoolean() && random.drawChance(0.3)) {
+                cancelRun(payroll, file.declaration().getPayRunId());
+            }
             if (outcome.countCommittedRows() > 0) {
                 cluster.getWorld().trace().countPath("client.file.corrected");
             }

@@ -99,7 +99,29 @@ class PayFileCorrectionTest extends PayFileScenario {
         pay(declareCorrection("v2", "january"), BOB.withAmount(2));
 
         assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        // This stores the original, which a further correction could replace.
         pay(declareRun("january"), BOB);
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        assertFindings(
+                runClient(createClient(
+                        declareRun("v3"),
+                        List.of(BOB.withAmount(3).createRow("v3", "again").withReplaces(BOB.deriveKey("january"))))),
+                Kind.CANCELLED_RUN);
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void linksTheCorrectionOfAnUnsubmittedCorrectionToTheFirstPayout() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+        admit(declareCorrection("v2", "january"), BOB.withAmount(2));
+        cancelRun("v2");
+
+        pay(declareCorrection("v3", "v2"), BOB.withAmount(3));
+
+        assertThat(readPayout(BOB.deriveKey("v3")).getEvidence().getReplaces()).isEqualTo(BOB.deriveKey("january"));
+        assertThat(tryPay(declareCorrection("v4", "january"), BOB.withAmount(4)).listKinds())
+                .contains(Kind.TOO_LATE);
         assertPaymentCount(1, BOB);
     }
 

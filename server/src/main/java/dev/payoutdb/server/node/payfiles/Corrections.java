@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.WageClaimList;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Matches the rows of a corrected file with those of cancelled runs, by account and split. */
 final class Corrections {
@@ -15,11 +16,18 @@ final class Corrections {
     /**
      * A row of a cancelled run.
      *
+     * @param original as it was admitted, which has the {@code replaces} that the home shard chose
      * @param isAmbiguous the corrected row could as well mean another, or an earlier row of its file means this one
      * @param isGuessed no file lists it, and only its key is known, which is the one that {@code pay} derives
-     * @param rivals the claims of other files that correct it
      */
-    record Match(WageClaim original, String payRunId, boolean isAmbiguous, boolean isGuessed, List<WageClaim> rivals) {}
+    record Match(WageClaim original, String payRunId, boolean isAmbiguous, boolean isGuessed) {
+        /** Returns a key in the wage's chain of replacements. A correction that was never submitted has no payout of its own. */
+        String getChainKey() {
+            return original.getReplaces().isEmpty() || original.getIsRejected()
+                    ? original.getIdempotencyKey()
+                    : original.getReplaces();
+        }
+    }
 
     private final PayFileBook book;
     private final ClaimIndex index;
@@ -70,7 +78,7 @@ final class Corrections {
                         ? originals
                         : book.getClaims(getAmountKey(payRunId, claim)).getClaimsList();
                 return reserveFirst(claim, candidates, payRunId, false)
-                        .or(() -> Optional.of(new Match(originals.getFirst(), payRunId, true, false, List.of())));
+                        .or(() -> Optional.of(new Match(originals.getFirst(), payRunId, true, false)));
             }
         }
         if (book.getEmployer().getRebuiltEpoch() == 0) {
@@ -87,16 +95,40 @@ final class Corrections {
 
     private Optional<Match> reserveFirst(
             WageClaim claim, List<WageClaim> candidates, String payRunId, boolean isGuessed) {
-        for (WageClaim original : candidates) {
-            Claims correctors = index.readPermanent(book.getTermKey("corrector", original.getIdempotencyKey()));
-            List<WageClaim> rivals = correctors.live().stream()
-                    .filter(other -> !other.getIdempotencyKey().equals(claim.getIdempotencyKey()))
-                    .toList();
-            if (rivals.stream().noneMatch(other -> other.getFileNumber() == claim.getFileNumber())) {
+        for (WageClaim candidate : candidates) {
+            Claims correctors = readCorrectors(candidate.getIdempotencyKey());
+            if (correctors.live().stream()
+                    .noneMatch(other -> other.getFileNumber() == claim.getFileNumber()
+                            && !other.getIdempotencyKey().equals(claim.getIdempotencyKey()))) {
                 index.addPermanent(correctors, claim);
-                return Optional.of(new Match(original, payRunId, false, isGuessed, rivals));
+                WageClaim original = index.findAdmitted(index.readManifest(candidate.getIdempotencyKey()), candidate)
+                        .orElse(candidate);
+                return Optional.of(new Match(original, payRunId, false, isGuessed));
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns the key under which the wage of {@code idempotencyKey} was first admitted. */
+    String getWageKey(String idempotencyKey) {
+        return index.readManifest(idempotencyKey).live().stream()
+                .filter(book::isAdmitted)
+                .map(WageClaim::getWageKey)
+                .filter(key -> !key.isEmpty())
+                .findFirst()
+                .orElse(idempotencyKey);
+    }
+
+    private Claims readCorrectors(String idempotencyKey) {
+        return index.readPermanent(book.getTermKey("corrector", getWageKey(idempotencyKey)));
+    }
+
+    /** Returns the claims that correct the wage of {@code idempotencyKey}. The admitted ones have the {@code replaces} that they got. */
+    Stream<WageClaim> streamCorrectors(String idempotencyKey) {
+        return readCorrectors(idempotencyKey).live().stream()
+                .map(corrector -> index.readManifest(corrector.getIdempotencyKey()).live().stream()
+                        .filter(claim -> claim.getFileNumber() == corrector.getFileNumber())
+                        .findFirst()
+                        .orElse(corrector));
     }
 }

@@ -106,7 +106,7 @@ final class RowCheck {
             return Optional.empty();
         }
         match = found;
-        return Optional.of(lookup.setIdempotencyKey(found.original().getIdempotencyKey())
+        return Optional.of(lookup.setIdempotencyKey(found.getChainKey())
                 .setPayRunId(found.payRunId())
                 .build());
     }
@@ -122,19 +122,30 @@ final class RowCheck {
                     .build();
             exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
             exemptRunIds.remove("");
+            findRivalCorrections(row.getReplaces());
         } else if (result.getFound() || !match.isGuessed()) {
             chainKeys.add(match.original().getIdempotencyKey());
             if (Stream.concat(Stream.of(match.original()), chain.stream().map(Wage::getClaim))
                     .anyMatch(member -> member.getDestinationHash().equals(row.getDestinationHash()))) {
                 exemptRunIds = new HashSet<>(getDeclaration().getCorrectsList());
             }
+            String originalKey = match.original().getIdempotencyKey();
+            claim = claim.toBuilder()
+                    .setWageKey(home.corrections().getWageKey(originalKey))
+                    .build();
             linkCorrection(match, result);
+            findRivalCorrections(originalKey);
         }
     }
 
     private void linkCorrection(Match found, WageReply.Result result) {
         if (!result.getFound()) {
-            correctUnsubmitted(found, result.getIsRunCancelled());
+            if (!result.getIsRunCancelled()) {
+                addTooLate(
+                        found.original(),
+                        found.payRunId(),
+                        "The account's shard lacks the run's cancellation. Cancel the run again.");
+            }
             return;
         }
         Wage last = result.getChainList().getLast();
@@ -149,18 +160,20 @@ final class RowCheck {
         claim = claim.toBuilder().setReplaces(replaces).setIsMatched(true).build();
     }
 
-    /** Without a payout there is nothing to replace, so only the home shard can tell a second correction from the first. */
-    private void correctUnsubmitted(Match found, boolean isRunCancelled) {
-        if (!isRunCancelled) {
-            addTooLate(
-                    found.original(),
-                    found.payRunId(),
-                    "The account's shard lacks the run's cancellation. Cancel the run again.");
-        }
+    /**
+     * The account's shard permits only one of two corrections that replace payouts of one chain. A correction of a row without a
+     * payout replaces nothing, even if that payout is stored later, so only the home shard can tell it from a second one.
+     */
+    private void findRivalCorrections(String originalKey) {
+        boolean isLinked = !claim.getReplaces().isEmpty();
         addCollision(
                 Kind.CANCELLED_RUN,
-                selectCounted(found.rivals().stream()
-                        .filter(rival -> !getDeclaration().getCorrectsList().contains(book.getPayRunId(rival)))));
+                selectCounted(home.corrections()
+                        .streamCorrectors(originalKey)
+                        .filter(rival -> !rival.getIdempotencyKey().equals(row.getIdempotencyKey())
+                                && !chainKeys.contains(rival.getIdempotencyKey()))
+                        .filter(rival ->
+                                !(isLinked && book.isAdmitted(rival) && chainKeys.contains(rival.getReplaces())))));
     }
 
     /** Compares the row with the index, and adds its claims. */
