@@ -95,3 +95,8 @@ rejected, so that check now ignores these fields. `cancel` is offered for every 
 A chain that 0.5.0 paid twice without a conflict seemed to need a scan of all paid rows. But its first payment was a late receipt, whose conflict an operator had settled, so the upgrade reads only the recorded settlements.
 
 Two faults have no trace, and stay open. A row that 0.4.0 called too late and then found unsent equals one that the sweep stopped. An unresolved entry of 0.3.0 with metadata has no hash that its receipt could match.
+
+## Reproductions that changed
+
+Two older reproductions now stop at the check of payroll files, so copies of them were adapted with the same assertions. The one that reissues a cancelled run pays its correction with `--corrects`. The one with
+partial returns has three equal wages to one destination, and allows them.

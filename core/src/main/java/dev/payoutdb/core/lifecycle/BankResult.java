@@ -6,9 +6,9 @@ import java.util.Optional;
 
 /** What the bank's log says about a payout's own payment. It overrides an operator's resolution. */
 public sealed interface BankResult {
-    BankResult NONE = new None();
-
-    record None() implements BankResult {}
+    enum None implements BankResult {
+        INSTANCE
+    }
 
     record Paid(String receiptId) implements BankResult {}
 

@@ -1,5 +1,7 @@
 package dev.payoutdb.core.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import dev.payoutdb.core.lifecycle.Conflicts.Alarm;
@@ -153,7 +155,8 @@ final class BankTransitions {
                 && Conflicts.hasAmount(conflict)
                 && (state.bank() instanceof BankResult.Returned
                         || !state.bank().getReceiptId().equals(returnedId));
-        if (conflict != null && isOfOtherPayment ? !matchesAmount(entry, conflict) : !matchesPayout) {
+        boolean isWhole = isOfOtherPayment ? matchesAmount(entry, requireNonNull(conflict)) : matchesPayout;
+        if (!isWhole) {
             return applyPartialReturn(state, entry, reading);
         }
         if (conflict == null) {

@@ -58,11 +58,11 @@ final class DecisionTransitions {
             when resolution.state() == PayoutState.CANCELLED -> new Cancellation.ByKey(requester);
             case Cancellation.Deferred deferred -> deferred;
             // A lost batch had sent the payout, so a cancellation did not stop it.
-            case Cancellation.None _, Cancellation.ByKey _, Cancellation.Indirect _ -> Cancellation.NONE;
+            case Cancellation.None _, Cancellation.ByKey _, Cancellation.Indirect _ -> Cancellation.None.INSTANCE;
         };
         return state.withSend(
                         state.isCancelledUnsent()
-                                ? SendStatus.WITHHELD
+                                ? SendStatus.Withheld.INSTANCE
                                 : state.send().leaveOutbox())
                 .withDecisions(decisions.withResolution(resolution).withCancellation(cancellation))
                 .withAlarm(Alarm.NONE);

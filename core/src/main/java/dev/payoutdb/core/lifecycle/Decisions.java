@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Decisions(
         @Nullable Resolution resolution, Cancellation cancellation, WriteOff writeOff, boolean wasTooLate) {
-    public static final Decisions NONE = new Decisions(null, Cancellation.NONE, WriteOff.NONE, false);
+    public static final Decisions NONE = new Decisions(null, Cancellation.None.INSTANCE, WriteOff.None.INSTANCE, false);
 
     /** An operator's record of what the bank confirmed. {@code state} is paid, declined or cancelled. */
     public record Resolution(PayoutState state, Attribution operator, String bankConfirmation) {}
 
     public sealed interface Cancellation {
-        Cancellation NONE = new None();
-
-        record None() implements Cancellation {}
+        enum None implements Cancellation {
+            INSTANCE
+        }
 
         /** The payout is never sent from now on, but is not yet proven unpaid. */
         record Deferred(Attribution requester) implements Cancellation {}
@@ -32,9 +32,9 @@ public record Decisions(
     }
 
     public sealed interface WriteOff {
-        WriteOff NONE = new None();
-
-        record None() implements WriteOff {}
+        enum None implements WriteOff {
+            INSTANCE
+        }
 
         /** The wage is paid in another way, or is not owed. */
         record ByOperator(Attribution operator) implements WriteOff {}
@@ -72,8 +72,8 @@ public record Decisions(
     public Decisions selectInherited(boolean mayRepeatLostRequest) {
         return new Decisions(
                 null,
-                Cancellation.NONE,
-                writeOff instanceof WriteOff.ByOperator ? writeOff : WriteOff.NONE,
+                Cancellation.None.INSTANCE,
+                writeOff instanceof WriteOff.ByOperator ? writeOff : WriteOff.None.INSTANCE,
                 wasTooLate && mayRepeatLostRequest);
     }
 
@@ -93,6 +93,9 @@ public record Decisions(
 
     Decisions markTooLate() {
         return new Decisions(
-                resolution, cancellation, writeOff instanceof WriteOff.WithPayRun ? WriteOff.NONE : writeOff, true);
+                resolution,
+                cancellation,
+                writeOff instanceof WriteOff.WithPayRun ? WriteOff.None.INSTANCE : writeOff,
+                true);
     }
 }

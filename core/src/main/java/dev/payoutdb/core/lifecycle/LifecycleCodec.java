@@ -26,18 +26,18 @@ public final class LifecycleCodec {
     private static SendStatus decodeSendStatus(StoredPayoutOrBuilder row) {
         long batchPosition = row.getBatchPosition();
         if (row.getState() == PayoutState.PENDING) {
-            return batchPosition == 0 ? SendStatus.QUEUED : new SendStatus.InBatch(batchPosition);
+            return batchPosition == 0 ? SendStatus.Queued.INSTANCE : new SendStatus.InBatch(batchPosition);
         }
         if (!row.hasResolvedBy()
                 && (row.getState() == PayoutState.CANCELLED || row.hasCancelledBy() || row.getLateReceipt())) {
-            return SendStatus.STOPPED;
+            return SendStatus.Stopped.INSTANCE;
         }
-        return batchPosition == 0 ? SendStatus.WITHHELD : new SendStatus.MaybeSent(batchPosition);
+        return batchPosition == 0 ? SendStatus.Withheld.INSTANCE : new SendStatus.MaybeSent(batchPosition);
     }
 
     private static BankResult decodeBankResult(StoredPayoutOrBuilder row) {
         if (row.hasResolvedBy() && row.getReceiptId().isEmpty()) {
-            return BankResult.NONE;
+            return BankResult.None.INSTANCE;
         }
         return switch (row.getState()) {
             case PAID -> new BankResult.Paid(row.getReceiptId());
@@ -45,7 +45,7 @@ public final class LifecycleCodec {
                 row.hasBankReturn()
                         ? new BankResult.Returned(row.getReceiptId(), row.getBankReturn())
                         : new BankResult.Declined(row.getReceiptId(), row.getDeclineCode());
-            case PENDING, UNCERTAIN, CANCELLED, PAYOUT_STATE_UNSPECIFIED, UNRECOGNIZED -> BankResult.NONE;
+            case PENDING, UNCERTAIN, CANCELLED, PAYOUT_STATE_UNSPECIFIED, UNRECOGNIZED -> BankResult.None.INSTANCE;
         };
     }
 
@@ -59,7 +59,10 @@ public final class LifecycleCodec {
         Cancellation cancellation = decodeCancellation(row);
         WriteOff writeOff = decodeWriteOff(row);
         boolean wasTooLate = row.getCancellationSuperseded() || row.getResolvedAgain();
-        return resolution == null && cancellation == Cancellation.NONE && writeOff == WriteOff.NONE && !wasTooLate
+        return resolution == null
+                        && cancellation == Cancellation.None.INSTANCE
+                        && writeOff == WriteOff.None.INSTANCE
+                        && !wasTooLate
                 ? Decisions.NONE
                 : new Decisions(resolution, cancellation, writeOff, wasTooLate);
     }
@@ -72,12 +75,12 @@ public final class LifecycleCodec {
         }
         return row.hasDeferredCancellation()
                 ? new Cancellation.Deferred(row.getDeferredCancellation())
-                : Cancellation.NONE;
+                : Cancellation.None.INSTANCE;
     }
 
     private static WriteOff decodeWriteOff(StoredPayoutOrBuilder row) {
         if (!row.hasWrittenOffBy()) {
-            return WriteOff.NONE;
+            return WriteOff.None.INSTANCE;
         }
         return row.getWrittenOffWithPayRun()
                 ? new WriteOff.WithPayRun(row.getWrittenOffBy())
@@ -110,16 +113,16 @@ public final class LifecycleCodec {
         row.setState(next.getState())
                 .setBatchPosition(next.send().getBatchPosition())
                 .setLateReceipt(next.hasLateReceipt());
-        if (next.bank() != current.bank()) {
+        if (!next.bank().equals(current.bank())) {
             encodeBankResult(next.bank(), row);
         }
-        if (next.decisions() != current.decisions()) {
+        if (!next.decisions().equals(current.decisions())) {
             encodeDecisions(next.decisions(), row);
         }
-        if (next.conflicts() != current.conflicts()) {
+        if (!next.conflicts().equals(current.conflicts())) {
             encodeConflicts(next.conflicts(), row);
         }
-        if (next.chain() != current.chain()) {
+        if (!next.chain().equals(current.chain())) {
             row.setReplacedBy(next.chain().replacedBy())
                     .setReplacesPaidPayout(next.chain().earlierPayment() != EarlierPayment.NONE)
                     .setReplacesDisputedPayout(next.chain().earlierPayment() == EarlierPayment.DISPUTED);

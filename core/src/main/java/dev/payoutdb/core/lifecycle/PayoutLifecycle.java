@@ -15,8 +15,8 @@ import java.util.Optional;
 public record PayoutLifecycle(
         SendStatus send, BankResult bank, Decisions decisions, Conflicts conflicts, ChainLink chain) {
     /** The state of an ordinary new payout. */
-    public static final PayoutLifecycle QUEUED =
-            new PayoutLifecycle(SendStatus.QUEUED, BankResult.NONE, Decisions.NONE, Conflicts.NONE, ChainLink.NONE);
+    public static final PayoutLifecycle QUEUED = new PayoutLifecycle(
+            SendStatus.Queued.INSTANCE, BankResult.None.INSTANCE, Decisions.NONE, Conflicts.NONE, ChainLink.NONE);
 
     /** Decodes the row of any release. */
     public static PayoutLifecycle from(StoredPayoutOrBuilder row) {
@@ -32,9 +32,13 @@ public record PayoutLifecycle(
     public static PayoutLifecycle create(boolean isWithheld, ChainLink chain, Decisions inherited) {
         boolean isNeeded =
                 chain.earlierPayment() == EarlierPayment.NONE && inherited.writeOff() instanceof WriteOff.None;
-        SendStatus unsent = isNeeded ? SendStatus.QUEUED : SendStatus.STOPPED;
+        SendStatus unsent = isNeeded ? SendStatus.Queued.INSTANCE : SendStatus.Stopped.INSTANCE;
         return new PayoutLifecycle(
-                isWithheld ? SendStatus.WITHHELD : unsent, BankResult.NONE, inherited, Conflicts.NONE, chain);
+                isWithheld ? SendStatus.Withheld.INSTANCE : unsent,
+                BankResult.None.INSTANCE,
+                inherited,
+                Conflicts.NONE,
+                chain);
     }
 
     /** Returns the state after {@code event}. Every event is accepted in every state, and one that does not apply changes nothing. */
@@ -46,9 +50,9 @@ public record PayoutLifecycle(
             case PayoutEvent.ChainEvent chainEvent -> applyChainEvent(chainEvent);
         };
         // A corrected file omits a wage that may be paid, so that wage is owed again if it fails.
-        boolean becomesTooLate = next != this
-                && (mayWageBePaid() || next.mayWageBePaid())
-                && (next.decisions.isClosableByPayRun() || isStoppedByPayRun());
+        boolean becomesTooLate = (mayWageBePaid() || next.mayWageBePaid())
+                && (next.decisions.isClosableByPayRun() || isStoppedByPayRun())
+                && !next.equals(this);
         return becomesTooLate ? next.withDecisions(next.decisions.markTooLate()) : next;
     }
 
@@ -59,7 +63,7 @@ public record PayoutLifecycle(
                 PayoutLifecycle next = payment == chain.earlierPayment()
                         ? this
                         : withChain(new ChainLink(chain.replacedBy(), payment));
-                yield payment != EarlierPayment.NONE && isQueued() ? next.withSend(SendStatus.STOPPED) : next;
+                yield payment != EarlierPayment.NONE && isQueued() ? next.withSend(SendStatus.Stopped.INSTANCE) : next;
             }
             case PayoutEvent.ChainPaymentsChanged(boolean isPaidTwice) ->
                 conflicts.alarm() == Conflicts.Alarm.RECEIPT
@@ -227,7 +231,7 @@ public record PayoutLifecycle(
     }
 
     PayoutLifecycle withSend(SendStatus newSend) {
-        return newSend == send ? this : new PayoutLifecycle(newSend, bank, decisions, conflicts, chain);
+        return newSend.equals(send) ? this : new PayoutLifecycle(newSend, bank, decisions, conflicts, chain);
     }
 
     PayoutLifecycle withBank(BankResult newBank) {
@@ -239,7 +243,7 @@ public record PayoutLifecycle(
     }
 
     PayoutLifecycle withConflicts(Conflicts newConflicts) {
-        return newConflicts == conflicts ? this : new PayoutLifecycle(send, bank, decisions, newConflicts, chain);
+        return newConflicts.equals(conflicts) ? this : new PayoutLifecycle(send, bank, decisions, newConflicts, chain);
     }
 
     PayoutLifecycle withAlarm(Conflicts.Alarm alarm) {

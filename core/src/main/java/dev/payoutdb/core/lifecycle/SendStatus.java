@@ -2,12 +2,10 @@ package dev.payoutdb.core.lifecycle;
 
 /** What this cluster has done to send a payout. It says nothing about the bank's result. */
 public sealed interface SendStatus {
-    SendStatus QUEUED = new Queued();
-    SendStatus WITHHELD = new Withheld();
-    SendStatus STOPPED = new Stopped();
-
     /** Proven unsent, and waiting for a batch. */
-    record Queued() implements SendStatus {}
+    enum Queued implements SendStatus {
+        INSTANCE
+    }
 
     /** In a batch that has no outcome yet. */
     record InBatch(long batchPosition) implements SendStatus {}
@@ -16,10 +14,14 @@ public sealed interface SendStatus {
     record MaybeSent(long batchPosition) implements SendStatus {}
 
     /** In no batch, and never sent again. The bank may have it from another source. */
-    record Withheld() implements SendStatus {}
+    enum Withheld implements SendStatus {
+        INSTANCE
+    }
 
     /** Proven unsent, and never sent. */
-    record Stopped() implements SendStatus {}
+    enum Stopped implements SendStatus {
+        INSTANCE
+    }
 
     /** Returns the batch that may have sent the payout, or 0. */
     default long getBatchPosition() {
@@ -33,7 +35,7 @@ public sealed interface SendStatus {
     /** Returns the status that no batch admits, and that keeps what is known about earlier sends. */
     default SendStatus leaveOutbox() {
         return switch (this) {
-            case Queued _ -> WITHHELD;
+            case Queued _ -> Withheld.INSTANCE;
             case InBatch(long position) -> new MaybeSent(position);
             case MaybeSent _, Withheld _, Stopped _ -> this;
         };

@@ -14,7 +14,7 @@ final class SendTransitions {
             case PayoutEvent.Batched batched -> state.isQueued() ? applyBatch(state, batched) : state;
             case PayoutEvent.Unanswered _ -> state.withSend(state.send().leaveOutbox());
             case PayoutEvent.ProvenUnsent proof -> applyProof(state, proof);
-            case PayoutEvent.Contradicted _ -> state.isOpen() ? state.withSend(SendStatus.WITHHELD) : state;
+            case PayoutEvent.Contradicted _ -> state.isOpen() ? state.withSend(SendStatus.Withheld.INSTANCE) : state;
         };
     }
 
@@ -29,11 +29,11 @@ final class SendTransitions {
             return state;
         }
         if (state.hasResult() || !state.conflicts().receipts().isEmpty()) {
-            return state.withSend(SendStatus.WITHHELD);
+            return state.withSend(SendStatus.Withheld.INSTANCE);
         }
         return isCancelled(state, proof.payRunCancellation()) || state.chain().earlierPayment() != EarlierPayment.NONE
                 ? stop(state, proof.payRunCancellation())
-                : state.withSend(SendStatus.QUEUED);
+                : state.withSend(SendStatus.Queued.INSTANCE);
     }
 
     private static boolean isCancelled(PayoutLifecycle state, @Nullable Attribution payRunCancellation) {
@@ -46,9 +46,9 @@ final class SendTransitions {
         Cancellation cancellation = switch (decisions.cancellation()) {
             case Cancellation.Deferred(Attribution requester) -> new Cancellation.ByKey(requester);
             case Cancellation.None _ ->
-                indirectRequester == null ? Cancellation.NONE : new Cancellation.Indirect(indirectRequester);
+                indirectRequester == null ? Cancellation.None.INSTANCE : new Cancellation.Indirect(indirectRequester);
             case Cancellation.ByKey _, Cancellation.Indirect _ -> decisions.cancellation();
         };
-        return state.withSend(SendStatus.STOPPED).withDecisions(decisions.withCancellation(cancellation));
+        return state.withSend(SendStatus.Stopped.INSTANCE).withDecisions(decisions.withCancellation(cancellation));
     }
 }

@@ -32,7 +32,7 @@ public final class WageRefusals {
                 state = state.withChain(new ChainLink(state.chain().replacedBy(), EarlierPayment.NONE));
             }
         }
-        return findRefusal(original, state.withDecisions(state.decisions().withWriteOff(WriteOff.NONE)));
+        return findRefusal(original, state.withDecisions(state.decisions().withWriteOff(WriteOff.None.INSTANCE)));
     }
 
     private static Optional<String> findRefusal(StoredPayoutOrBuilder original, PayoutLifecycle state) {

@@ -32,10 +32,10 @@ class PayoutLifecycleTest {
     private static final PayoutEvent.Reading READING = new PayoutEvent.Reading(1, false, false);
 
     /** An entry of the bank's log, and the money that it moves to the worker. */
-    private record Entry(PayoutEvent event, int amount) {}
+    record Entry(PayoutEvent event, int amount) {}
 
     /** A bank's log for one key. With {@code isClear}, it needs no operator if the worker nets nothing. */
-    private record BankLog(String name, boolean isClear, List<Entry> entries) {
+    record BankLog(String name, boolean isClear, List<Entry> entries) {
         @Override
         public String toString() {
             return name;

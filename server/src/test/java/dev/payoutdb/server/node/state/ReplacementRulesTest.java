@@ -602,7 +602,7 @@ class ReplacementRulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void stopsTheReissueOfADishonoredReturn(boolean precedesUpgrade) {
-        setRulesVersion(state, precedesUpgrade ? 5 : ShardState.RULES_VERSION);
+        upgradeRules(precedesUpgrade ? 5 : ShardState.RULES_VERSION);
         applyPayout(state, "key", "");
         applyReceipt(state, "key", false);
         applyReturn("key");

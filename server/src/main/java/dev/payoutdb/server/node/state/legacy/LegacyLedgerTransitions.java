@@ -149,8 +149,7 @@ final class LegacyLedgerTransitions {
             case STEP -> applyStep(ledger, update, stamp);
             case CONTRADICTION -> applyContradiction(ledger, update.getContradiction(), stamp);
             case COMPARISON -> ledger.row.setComparison(update.getComparison());
-            case UPDATE_NOT_SET ->
-                throw new IllegalStateException("Unknown ledger update at position=" + stamp.position());
+            default -> throw new IllegalStateException("Unknown ledger update at position=" + stamp.position());
         }
     }
 
@@ -167,8 +166,7 @@ final class LegacyLedgerTransitions {
             case CLAIMS_REBUILT -> ledger.row.setClaimsRebuilt(true);
             case RESTORE_DETECTED ->
                 ledger.row.setRestoreReason(update.getReason()).setReceiptsRead(false);
-            case STEP_UNSPECIFIED, UNRECOGNIZED ->
-                throw new IllegalStateException("Unknown ledger step=" + update.getStepValue());
+            default -> throw new IllegalStateException("Unknown ledger step=" + update.getStepValue());
         }
     }
 

@@ -23,9 +23,10 @@ import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes payouts as JSON, with the account number masked. */
@@ -57,9 +58,8 @@ public final class PayoutWriter {
     private static final SerializedString WAGE_STATUS = new SerializedString("wage_status");
     private static final SerializedString ALLOWED_ACTIONS = new SerializedString("allowed_actions");
 
-    // By ordinal.
-    private static final List<SerializedString> WAGE_LABELS = encodeLabels(WageStatus.values());
-    private static final List<SerializedString> ACTION_LABELS = encodeLabels(PayoutAction.values());
+    private static final Map<WageStatus, SerializedString> WAGE_LABELS = encodeLabels(WageStatus.class);
+    private static final Map<PayoutAction, SerializedString> ACTION_LABELS = encodeLabels(PayoutAction.class);
 
     private final ShardMap shardMap;
 
@@ -107,7 +107,7 @@ public final class PayoutWriter {
         json.writeFieldName(OWED);
         json.writeBoolean(wage.isOwed());
         json.writeFieldName(WAGE_STATUS);
-        json.writeString(WAGE_LABELS.get(wage.ordinal()));
+        json.writeString(WAGE_LABELS.get(wage));
         writeAllowedActions(json, payout, lifecycle);
         writeStringIfPresent(json, "pay_run_id", evidence.getPayRunId());
         writeStringIfPresent(json, "submitted_by", evidence.getSubmittedBy());
@@ -124,10 +124,12 @@ public final class PayoutWriter {
         writeAttributionIfPresent(json, "conflict_settlement", payout.getConflictSettledBy());
     }
 
-    private static List<SerializedString> encodeLabels(Enum<?>[] values) {
-        return Stream.of(values)
-                .map(value -> new SerializedString(value.name().toLowerCase(Locale.ROOT)))
-                .toList();
+    private static <E extends Enum<E>> Map<E, SerializedString> encodeLabels(Class<E> type) {
+        Map<E, SerializedString> labels = new EnumMap<>(type);
+        for (E value : type.getEnumConstants()) {
+            labels.put(value, new SerializedString(value.name().toLowerCase(Locale.ROOT)));
+        }
+        return labels;
     }
 
     /** A pending payout may already be in a batch, which changes no version. Its cancellation is then refused. */
@@ -149,7 +151,7 @@ public final class PayoutWriter {
     }
 
     private static void writeAction(JsonGenerator json, PayoutAction action) throws IOException {
-        json.writeString(ACTION_LABELS.get(action.ordinal()));
+        json.writeString(ACTION_LABELS.get(action));
     }
 
     private static void writeBody(JsonGenerator json, StoredPayout payout) throws IOException {
