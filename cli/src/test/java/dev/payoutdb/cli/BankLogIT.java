@@ -23,7 +23,7 @@ class BankLogIT extends AbstractCommandTest {
                 createOptions()
                         .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 500)
                         .putProviderSetting("max_page_size", "2")
-                        .putProviderSetting("unlogged_key", "unlogged"),
+                        .putProviderSetting("unlogged_key", "\"unlogged\""),
                 "east");
         for (String key : List.of("changed", "first", "second", "unlogged", "third")) {
             client.openSession().submitPayout(new PayoutRequest(key, key, 100, "USD", DESTINATION));

@@ -161,6 +161,9 @@ class BankLogCheckTest extends ForcedScenario {
         start(SEED, createConfig().set(Setting.PROVIDER_REQUEST_BOUND_MS, 5_000));
         bank.listNewestFirst();
         payEarlierPayouts();
+        // An open alarm would stop the resend by itself.
+        operator.acceptReceipts(0, Long.MAX_VALUE);
+        cluster.runFor(1_000);
         bank.setFaults(BankFaults.createLostRequests());
         PayoutRequest request = createRequest();
         String key = write(createSession(), request);

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.topology.ProviderSpec;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** At a bank that echoes origins, a receipt tells whether this cluster sent it, and for which request and pay run. */
 class OriginTagTest extends ForcedScenario {
     private static final long SEED = 2;
+    private static final long LAG_MS = 20_000;
 
     /** With {@code isTrue}, the bank does what it states. */
     private void startWithStatedEcho(long seed, boolean isTrue) {
@@ -75,10 +77,12 @@ class OriginTagTest extends ForcedScenario {
 
     @Test
     void rebuildsThePayoutsFromBeforeTheBankStatedItsEcho() {
-        start(SEED);
+        start(SEED, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, LAG_MS));
         ShardBackup backup = createBackup();
         String key = payPayout();
         bank.stateOriginEcho(true);
+        // The restore's first scan sees the statement, and only its second sees the receipt.
+        bank.hideReceipts(key, LAG_MS);
 
         restoreBackup(backup);
 
