@@ -74,6 +74,7 @@ final class BankProof {
     private String provenAccountId = "";
     private String failure = "No probe has been answered yet";
     private boolean isMismatch;
+private boolean coversAllIdentities;
     private long provenAtMs;
     private long lastSubmissionAtMs = Long.MIN_VALUE;
     private long nextAttemptAtMs = Long.MIN_VALUE;
@@ -119,9 +120,8 @@ final class BankProof {
             // An operator may have confirmed this server.
             nextAttemptAtMs = Long.MIN_VALUE;
         }
-        if (!isCovered(identity)) {
-            requireNewProof();
-        }
+        coversAllIdentities = streamIdentities().allMatch(this::isCovered);
+if (!coversAllIdentities) { requireNewProof(); }
     }
 
     /** Returns whether the last proof holds for {@code identity}. */
@@ -137,10 +137,14 @@ final class BankProof {
         return identitiesByShard.values().stream().map(StatedIdentity::identity);
     }
 
-    /** Returns what the last proof found, if it holds for every stated identity. */
+    /** Returns whether the last probe has passed, for every stated identity. */
+boolean isProven() {
+return failure.isEmpty() && coversAllIdentities;
+}
+
+/** Returns what the last proof found, if it holds for every stated identity. */
     Optional<BankIdentity> findProposal() {
-        return failure.isEmpty() && streamIdentities().allMatch(this::isCovered)
-                ? Optional.of(BankIdentity.newBuilder()
+        return isProven() ? Optional.of(BankIdentity.newBuilder()
                         .setBankAccountId(provenAccountId)
                         .addAllAnchors(anchors.getAnchors())
                         .build())
@@ -337,7 +341,8 @@ final class BankProof {
         isMismatch = false;
         backoff.resetDelay();
         nextAttemptAtMs = Long.MIN_VALUE;
-        isRequested |= !streamIdentities().allMatch(this::isCovered);
+        coversAllIdentities = streamIdentities().allMatch(this::isCovered);
+isRequested |= !coversAllIdentities;
         isValid = attempt.isLookup() && !isRequested;
     }
 

@@ -40,7 +40,7 @@ final class ProvenBankProvider implements BankProvider {
 
     @Override
     public boolean isReady() {
-        return proof.getFailure().isEmpty() && adapter.isReady();
+        return proof.isProven() && adapter.isReady();
     }
 
     @Override

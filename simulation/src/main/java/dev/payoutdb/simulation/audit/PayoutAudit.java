@@ -216,7 +216,8 @@ final class PayoutAudit {
                         "cancelled-without-operator",
                         "%s",
                         payout);
-            default -> throw new Violation("paid-without-receipt", payout.toString());
+            // A sandbox can answer between two proofs of a bank that names no account. That must raise an alarm.
+default -> verify(cluster.getBank().getSandbox().getReceipts().stream().anyMatch(receipt -> receipt.getReceiptId().equals(payout.getReceiptId())) && !cluster.getBank().namesAccount() && isReceiptReported(payout.getReceiptId()), "paid-without-receipt", "%s", payout);
         }
         cluster.getWorld().trace().countPath("final." + payout.getState().name().toLowerCase(Locale.ROOT));
     }

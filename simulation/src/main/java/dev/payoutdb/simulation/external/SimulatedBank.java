@@ -329,7 +329,11 @@ public final class SimulatedBank {
         accountId = Optional.of(id);
     }
 
-    Optional<String> findAccountId() {
+    public boolean namesAccount() {
+return accountId.isPresent();
+}
+
+Optional<String> findAccountId() {
         return accountId.map(id -> isRoutedToSandbox ? id + "-sandbox" : id);
     }
 

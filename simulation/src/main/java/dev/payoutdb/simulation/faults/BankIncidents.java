@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.faults;
 
+import dev.payoutdb.server.node.state.Configuration;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import dev.payoutdb.core.Protos;
@@ -52,7 +53,8 @@ public final class BankIncidents {
         long lagBoundMs = cluster.getTopology().getSetting(Setting.RECEIPT_LAG_BOUND_MS);
         for (int shard : cluster.getShards()) {
             for (PayoutRequest payout : listUnsentPayouts(shard)) {
-                bank.addForeignReceipt(payout);
+                cluster.getProviderByKey().put(payout.getIdempotencyKey(), getConfiguration(shard).getProvider());
+bank.addForeignReceipt(payout);
                 bank.hideReceipts(payout.getIdempotencyKey(), random.nextLong(lagBoundMs + 1));
             }
         }
@@ -76,9 +78,13 @@ public final class BankIncidents {
                 .toList();
     }
 
-    /** The bank's URL leads to its sandbox for a while. A bank that names no account is replaced during an outage. */
+    /** The bank's URL leads to its sandbox for a while.  If it takes over during an outage, it must get no payout. */
     public void routeToSandbox() {
-        boolean namesAccount = random.nextBoolean();
+        if (cluster.getShards().stream().anyMatch(shard -> getConfiguration(shard).listBanksSince(0).size() > 1)) {
+// The sandbox would also answer for a retired bank, whose identity a shard may never have learned.
+return;
+}
+boolean namesAccount = random.nextBoolean();
         if (namesAccount) {
             bank.setAccountId("live");
         }
@@ -92,8 +98,8 @@ public final class BankIncidents {
                         .allMatch(identity -> namesAccount
                                 ? !identity.getBankAccountId().isEmpty()
                                 : identity.getAnchorsCount() > 0));
-        if (!namesAccount) {
-            setBankConnected(false);
+        boolean followsOutage = random.nextBoolean();
+if (followsOutage) { setBankConnected(false);
             cluster.runFor(2 * SETTLING_MS);
         }
         bank.setRoutedToSandbox(true);
@@ -101,14 +107,18 @@ public final class BankIncidents {
         cluster.runFor(SETTLING_MS);
         disturbProcesses();
         verify(
-                namesAccount || bank.getSandbox().getReceipts().isEmpty(),
+                !followsOutage || bank.getSandbox().getReceipts().isEmpty(),
                 "sent-to-sandbox",
                 "The sandbox got %s",
                 bank.getSandbox().getReceipts());
         bank.setRoutedToSandbox(false);
     }
 
-    private void setBankConnected(boolean connected) {
+    private Configuration getConfiguration(int shard) {
+return cluster.getPrimary(shard).getNode().getState().getConfiguration();
+}
+
+private void setBankConnected(boolean connected) {
         cluster.getMachines(ProcessKind.GATEWAY).forEach(gateway -> bank.setConnected(gateway.getName(), connected));
     }
 

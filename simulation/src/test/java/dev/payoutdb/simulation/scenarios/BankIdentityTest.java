@@ -103,6 +103,29 @@ class BankIdentityTest extends Scenario {
     }
 
     @SeededTest
+    void reportsEachReceiptThatASandboxGaveBetweenTwoProofs(long seed) {
+        start(seed, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 1_000));
+        awaitState(writePayout(), PayoutState.PAID);
+        runUntil("the shard has an anchor", () -> getIdentity(0).getAnchorsCount() > 0);
+        cluster.runFor(IDLE_MS);
+        PayoutRequest request = createRequest();
+        bank.addSendObserver((_, payout) -> bank.setRoutedToSandbox(payout.equals(request)));
+        String key = write(createSession(), request);
+        awaitState(key, PayoutState.PAID);
+        cluster.runFor(3_000);
+        assertThat(listGatewayConditions()).contains("bank_identity_mismatch");
+
+        awaitPromotionAfter(firstPrimary::crash);
+        bank.setRoutedToSandbox(false);
+
+        runUntil("the receipt is missed", () -> cluster.getPrimary(0).listConditionCodes().contains("receipts_missing"));
+        assertThat(cluster.getPrimary(0).getNode().getState().getUnexplainedReceipts().scanFindings(0, 10))
+                .extracting(stored -> stored.getFinding().getReceipt().getIdempotencyKey())
+                .containsExactly(key);
+        
+    }
+
+@SeededTest
     void appliesNoPageOfTheSandbox(long seed) {
         start(seed, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 1_000));
         awaitState(writePayout(), PayoutState.PAID);
