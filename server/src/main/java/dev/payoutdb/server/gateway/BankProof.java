@@ -74,7 +74,7 @@ final class BankProof {
     private String provenAccountId = "";
     private String failure = "No probe has been answered yet";
     private boolean isMismatch;
-private boolean coversAllIdentities;
+    private boolean coversAllIdentities;
     private long provenAtMs;
     private long lastSubmissionAtMs = Long.MIN_VALUE;
     private long nextAttemptAtMs = Long.MIN_VALUE;
@@ -121,7 +121,9 @@ private boolean coversAllIdentities;
             nextAttemptAtMs = Long.MIN_VALUE;
         }
         coversAllIdentities = streamIdentities().allMatch(this::isCovered);
-if (!coversAllIdentities) { requireNewProof(); }
+        if (!coversAllIdentities) {
+            requireNewProof();
+        }
     }
 
     /** Returns whether the last proof holds for {@code identity}. */
@@ -138,13 +140,14 @@ if (!coversAllIdentities) { requireNewProof(); }
     }
 
     /** Returns whether the last probe has passed, for every stated identity. */
-boolean isProven() {
-return failure.isEmpty() && coversAllIdentities;
-}
+    boolean isProven() {
+        return failure.isEmpty() && coversAllIdentities;
+    }
 
-/** Returns what the last proof found, if it holds for every stated identity. */
+    /** Returns what the last proof found, if it holds for every stated identity. */
     Optional<BankIdentity> findProposal() {
-        return isProven() ? Optional.of(BankIdentity.newBuilder()
+        return isProven()
+                ? Optional.of(BankIdentity.newBuilder()
                         .setBankAccountId(provenAccountId)
                         .addAllAnchors(anchors.getAnchors())
                         .build())
@@ -342,7 +345,7 @@ return failure.isEmpty() && coversAllIdentities;
         backoff.resetDelay();
         nextAttemptAtMs = Long.MIN_VALUE;
         coversAllIdentities = streamIdentities().allMatch(this::isCovered);
-isRequested |= !coversAllIdentities;
+        isRequested |= !coversAllIdentities;
         isValid = attempt.isLookup() && !isRequested;
     }
 

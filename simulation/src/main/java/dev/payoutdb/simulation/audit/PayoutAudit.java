@@ -217,7 +217,16 @@ final class PayoutAudit {
                         "%s",
                         payout);
             // A sandbox can answer between two proofs of a bank that names no account. That must raise an alarm.
-default -> verify(cluster.getBank().getSandbox().getReceipts().stream().anyMatch(receipt -> receipt.getReceiptId().equals(payout.getReceiptId())) && !cluster.getBank().namesAccount() && isReceiptReported(payout.getReceiptId()), "paid-without-receipt", "%s", payout);
+            default ->
+                verify(
+                        cluster.getBank().getSandbox().getReceipts().stream()
+                                        .anyMatch(receipt ->
+                                                receipt.getReceiptId().equals(payout.getReceiptId()))
+                                && !cluster.getBank().namesAccount()
+                                && isReceiptReported(payout.getReceiptId()),
+                        "paid-without-receipt",
+                        "%s",
+                        payout);
         }
         cluster.getWorld().trace().countPath("final." + payout.getState().name().toLowerCase(Locale.ROOT));
     }

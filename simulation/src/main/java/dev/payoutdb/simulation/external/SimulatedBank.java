@@ -330,10 +330,10 @@ public final class SimulatedBank {
     }
 
     public boolean namesAccount() {
-return accountId.isPresent();
-}
+        return accountId.isPresent();
+    }
 
-Optional<String> findAccountId() {
+    Optional<String> findAccountId() {
         return accountId.map(id -> isRoutedToSandbox ? id + "-sandbox" : id);
     }
 

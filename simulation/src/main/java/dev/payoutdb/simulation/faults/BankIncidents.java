@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.faults;
 
-import dev.payoutdb.server.node.state.Configuration;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import dev.payoutdb.core.Protos;
@@ -10,6 +9,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.BankState;
+import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
@@ -53,8 +53,9 @@ public final class BankIncidents {
         long lagBoundMs = cluster.getTopology().getSetting(Setting.RECEIPT_LAG_BOUND_MS);
         for (int shard : cluster.getShards()) {
             for (PayoutRequest payout : listUnsentPayouts(shard)) {
-                cluster.getProviderByKey().put(payout.getIdempotencyKey(), getConfiguration(shard).getProvider());
-bank.addForeignReceipt(payout);
+                cluster.getProviderByKey()
+                        .put(payout.getIdempotencyKey(), getConfiguration(shard).getProvider());
+                bank.addForeignReceipt(payout);
                 bank.hideReceipts(payout.getIdempotencyKey(), random.nextLong(lagBoundMs + 1));
             }
         }
@@ -80,11 +81,12 @@ bank.addForeignReceipt(payout);
 
     /** The bank's URL leads to its sandbox for a while.  If it takes over during an outage, it must get no payout. */
     public void routeToSandbox() {
-        if (cluster.getShards().stream().anyMatch(shard -> getConfiguration(shard).listBanksSince(0).size() > 1)) {
-// The sandbox would also answer for a retired bank, whose identity a shard may never have learned.
-return;
-}
-boolean namesAccount = random.nextBoolean();
+        if (cluster.getShards().stream()
+                .anyMatch(shard -> getConfiguration(shard).listBanksSince(0).size() > 1)) {
+            // The sandbox would also answer for a retired bank, whose identity a shard may never have learned.
+            return;
+        }
+        boolean namesAccount = random.nextBoolean();
         if (namesAccount) {
             bank.setAccountId("live");
         }
@@ -99,7 +101,8 @@ boolean namesAccount = random.nextBoolean();
                                 ? !identity.getBankAccountId().isEmpty()
                                 : identity.getAnchorsCount() > 0));
         boolean followsOutage = random.nextBoolean();
-if (followsOutage) { setBankConnected(false);
+        if (followsOutage) {
+            setBankConnected(false);
             cluster.runFor(2 * SETTLING_MS);
         }
         bank.setRoutedToSandbox(true);
@@ -115,10 +118,10 @@ if (followsOutage) { setBankConnected(false);
     }
 
     private Configuration getConfiguration(int shard) {
-return cluster.getPrimary(shard).getNode().getState().getConfiguration();
-}
+        return cluster.getPrimary(shard).getNode().getState().getConfiguration();
+    }
 
-private void setBankConnected(boolean connected) {
+    private void setBankConnected(boolean connected) {
         cluster.getMachines(ProcessKind.GATEWAY).forEach(gateway -> bank.setConnected(gateway.getName(), connected));
     }
 

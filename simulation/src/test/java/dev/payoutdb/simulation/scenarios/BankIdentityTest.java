@@ -118,14 +118,19 @@ class BankIdentityTest extends Scenario {
         awaitPromotionAfter(firstPrimary::crash);
         bank.setRoutedToSandbox(false);
 
-        runUntil("the receipt is missed", () -> cluster.getPrimary(0).listConditionCodes().contains("receipts_missing"));
-        assertThat(cluster.getPrimary(0).getNode().getState().getUnexplainedReceipts().scanFindings(0, 10))
+        runUntil(
+                "the receipt is missed",
+                () -> cluster.getPrimary(0).listConditionCodes().contains("receipts_missing"));
+        assertThat(cluster.getPrimary(0)
+                        .getNode()
+                        .getState()
+                        .getUnexplainedReceipts()
+                        .scanFindings(0, 10))
                 .extracting(stored -> stored.getFinding().getReceipt().getIdempotencyKey())
                 .containsExactly(key);
-        
     }
 
-@SeededTest
+    @SeededTest
     void appliesNoPageOfTheSandbox(long seed) {
         start(seed, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 1_000));
         awaitState(writePayout(), PayoutState.PAID);

@@ -1,0 +1,40 @@
+# The bank proves its identity
+
+**Problem.** The bank was known by its URL. Its sandbox accepted the token, and its receipts marked workers as paid while `status` said OK. The HTTP adapter's probe had grown to 297 lines of guesses
+about which replies resemble an outage. It still passed statuses 400, 429, 460 and 499 and a large JSON page, and other adapters had no probe at all.
+
+**Decision.** A server is the bank if its lookup returns a receipt that the bank has shown before, and if it names the same account. The check is in the gateway, above every adapter, so the simulation runs it too.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the anchors live | In each shard's log. Every batch, read and configuration poll carries them. | In the gateway's store, which may be deleted. Only in the poll, which leaves a restarted gateway a second in which it knows nothing. |
+| Who chooses them | A gateway, in a lookup that also returns the old ones. Every shard adopts them, also one that has paid nothing. | The primary, from its rows. A receipt that the bank's lookup never shows would stop all payments. |
+| How many | Three, of which one suffices | One, which a single damaged entry would end |
+| The first start | The first server is trusted, unless `bank_account_id` is set | A confirmation, which breaks every documented set-up, and which an operator can only answer by reading the same URL again |
+| The probe without an anchor | The log's first entry, and then a lookup of a waiting payout's key | Invented keys, which banks reject for their form. The old probe tried four. |
+
+## When to probe
+
+An idle cluster may send about 500 requests an hour, and 360 of them read the log. A probe with every read would double that. So a page needs a probe only if it has changed, and an idle gateway probes
+before it sends. That adds one round trip to the bank to the first payout after 5 s of idleness. A sending gateway probes beside its submissions.
+
+We first allowed a probe every 20 requests, outside the pull scheduler's budget. At a limit of 20 requests/s, the pulled batches queued behind the probes, and the longest time from pull to write rose from under 74 ms to 190 ms.
+A probe now takes the place of a submission in that budget, once in 100 requests.
+
+## Between two probes
+
+A route can change in the second between two probes. Holding each receipt until the next probe has passed would narrow that gap, but would add a round trip to every payout, and halve the rate that `max_in_flight_payouts` allows.
+It would also miss a balancer that alternates between two servers. Instead, no page of an unproven server reaches a shard, so the [check of the log](bank-log-checks.md) misses exactly the sandbox's receipts, and names their keys.
+A bank that names its account has no such gap, because each reply is checked.
+
+The random runs found a case that we had missed. A gateway had seen the account ID, the shard had not committed it yet, and a batch from before that commit went to the sandbox and counted. Each reply must now also name the account of the gateway's own last proof.
+
+## What stays
+
+- A bank that takes lookups and loses submissions passes. Only a submission tests that.
+- A token for a new bank that is written over the old bank's file goes to the old bank in a probe. It looks like a rotation. Keeping the old token until it is refused would prevent that until the next restart, but would
+  turn every rotation under load into a refused request and a lag bound. The token now at least moves no money through another account.
+- A bank that was retired before its first anchor is never proven.
+- A bank whose lookups fail gets no payouts. The old probe let them through, and their lost replies could not be settled.

@@ -1,0 +1,44 @@
+# Reading the bank's log after an outage
+
+**Problem.** The bank's API was down, and an operator delivered 20 pending payouts through another channel, under their own keys. When the API
+came back, the gateways pulled at once, and the next periodic read was up to 10 s away. All 20 were paid twice, with and without a pause of the outbox.
+
+## Who knows that there was an outage
+
+| Option | Why not |
+|---|---|
+| A gateway reads the log when its own probe passes again | A restarted gateway has seen no outage, and neither has an idle one. A gateway also cannot apply receipts. |
+| The primary notices that nobody pulls | A slow bank fills the gateways' windows, and a cut-off primary hears nobody. Both would cost a lag bound with a healthy bank. |
+| Gateways keep a clearance from the last primary, and show it to the next | It needs no record. But a gateway that was cut off during the outage keeps its clearance. |
+| Every batch needs a read of the last few seconds | It costs every failover a read, and ignores the lag bound. |
+| **Gateways state how long they have been able to send, and the primary joins these periods** | Chosen |
+
+Any time that no period covers is an outage. So nobody has to report one, and a new process, which covers nothing, errs on the safe side. A new primary starts
+at its predecessor's last heartbeat. With a healthy bank, the first pull covers that time, and the failover has no wait.
+
+Two things need more than the periods:
+
+- **A gateway that did not notice.** An idle gateway that is cut off from the primary believes in the bank throughout. So once the others have reported a failure for 5 s, the outage is
+  established, and no later statement undoes it. That state is committed, so that a failover keeps it.
+- **Only submissions fail.** Probes pass, so the periods go on. The shard's own count of failed requests marks that outage, and its first answered request ends it.
+  The trial payouts themselves are not protected. Blocking them would never end.
+
+## How long to wait
+
+A manual payment in the outage's last second is visible one lag bound later, which is 5 minutes by default. That wait after every lost connection would stop a payroll
+for longer than its faults do. A wait in proportion to the outage has no argument for its safety. So there is one threshold, `min_bank_outage_ms`: the 5 s after which `status`
+reports the outage, and before which no operator knows of it. A shorter outage waits for at most that time.
+
+The cost is real. A bank that is down for 6 s every four minutes, with the default lag bound, gets nothing until an operator raises the threshold or lowers the bound. We preferred a stall that `status`
+explains to a second payment. Throttling counts too, because a load balancer's 429 looks the same.
+
+A resume reads the log without a wait. Most pauses involve no manual payment, and the runbook tells the operator to wait. A forward jump of the primary's wall clock counts as an outage of
+its length, which covers machines that are resumed from snapshots of their memory.
+
+## What failed
+
+- **Jitter looked like two outages.** A restarted gateway's second statement arrived 30 ms later than its first implied, so the primary closed the first gap for good before another gateway could
+  cover it. One of three seeds then waited 5 s during a rolling restart. A period under 1 s now ends no outage.
+- **A record in the middle of a recovery.** A new anchor got a commit of its own between the epoch start and the result. Anchors now wait for the sign-off.
+- **Tests that built a backlog by disconnecting the bank** got the full wait. Those with a long lag bound now pause the outbox instead.
+- **The random runs paid at the wrong bank.** In 5 of 80 seeds the provider had changed, and the simulated manual payment went to the retired one. That was the harness's fault, and it shows a limit: the guard reads only the bank in force.

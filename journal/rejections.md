@@ -1,0 +1,19 @@
+# Rejected payouts stay pending
+
+**Problem.** After five rejections by itself, a payout became `uncertain`, so that an operator would see it. A lack of funds gives the same replies, so two classes guessed the cause from amounts and from the order of
+acceptances. They were wrong in both directions: one unfunded wage needed a reissue, and 32 bad payouts passed for a lack of funds. And the state was false, because a verified rejection proves that the payout is unsent.
+
+**Decision.** The cause is not classified. The row gets the bank's error and a count, the shard counts such rows, and an operator reads the error. Splitting a rejected batch stays, because it needs no cause.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When the row changes | At the rejection, and again at its verification | Only at the verification, which delays the alarm for a lack of funds by the lag bound of 5 minutes |
+| The backoff | A quarter of the time since the first rejection, from 1 s to an hour | Doubling from 1 s. Beside a verification of 5 minutes, the first eight waits are too short to cancel in. And after a deposit, a payout can wait as long again as the shortage lasted. |
+| Its clock | The chunks' wall-clock times, in the row | The primary's memory. Each failover would send every rejected payout at once. A wrong clock only moves an attempt, by at most an hour. |
+| After a deposit | A resume ends all backoffs | Ending them at any acceptance, which is a guess again: ordinary payouts are accepted all day. |
+| A rejected payroll of single payouts | Batches double after 64 acceptances, for every row | No growth. At 60 requests/s, a million payouts would take 4.6 hours. |
+
+## Refusals after a restore
+
+A restore can lose the finding that the bank processes requests which it refuses. Setting that finding at every restore would make each later 429 `uncertain`. So the refused batch stays open and its payouts stay `pending`,
+until an operator confirms. The alarm appears only when such a batch exists, and the lookup is repeated after the confirmation. A forced failover needs no confirmation, because the surviving gateways and the other shards keep the finding.
