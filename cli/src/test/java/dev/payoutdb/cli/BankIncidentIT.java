@@ -34,7 +34,7 @@ class BankIncidentIT extends AbstractCommandTest {
     void paysOnceAfterManualPaymentsDuringAnOutageWithAFailover() throws IOException {
         startCluster(createOptions().putProviderSetting("visibility_delay_ms", "6000"), "east", "west");
         try (Scenario scenario = new Scenario(cluster, 1)) {
-            scenario.awaitPaidOnce(scenario.submitNewPayroll(10, 0));
+            awaitHistoryWithoutViolations(scenario, scenario.submitNewPayroll(10, 0));
             updateProvider("outage_status", 460);
             awaitCondition("no_gateway");
             Payroll payroll = scenario.submitNewPayroll(40, 0);
@@ -96,6 +96,7 @@ class BankIncidentIT extends AbstractCommandTest {
         awaitState("first", PayoutState.PAID);
         editProviderSection(Map.of("bank_account_id", "live-7"));
         awaitCondition("bank_identity_mismatch");
+        awaitCondition("no_gateway");
         updateProvider("bank_account_id", "live-7");
         client.openSession().submitPayout(new PayoutRequest("second", "w2", 100, "USD", DESTINATION));
         await().atMost(TIMEOUT).until(() -> runCommand("status").output().contains("'sandbox-7' is expected"));

@@ -240,6 +240,11 @@ final class BankProof {
     void sendProbeIfDue(Supplier<List<String>> waitingKeys) {
         long nowMs = getNowMs();
         identitiesByShard.values().removeIf(stated -> nowMs - stated.statedAtMs() >= IDENTITY_TIMEOUT_MS);
+        if (failure.isEmpty()
+                && !configuredAccountId.get().orElse(provenAccountId).equals(provenAccountId)) {
+            // The topology file has changed.
+            requireNewProof();
+        }
         if (isRunning) {
             return;
         }

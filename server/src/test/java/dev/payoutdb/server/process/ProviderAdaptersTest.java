@@ -45,6 +45,8 @@ class ProviderAdaptersTest {
         ProviderAdapters adapters = openAdapters(source, directory);
         try {
             BankProvider previous = adapters.getProviders().get(url + "/old");
+            await().until(previous::isReady);
+            previous.probeBank(List.of(), _ -> {});
             await().until(() -> previous.getUnreadyReason().contains("Retry-After"));
 
             source.update(createTopology(url + "/new", isSameBank ? List.of(url + "/old") : List.of()));

@@ -30,7 +30,11 @@ public final class BankLogAudit {
     public void verifyNoFalseAlarm() {
         for (int shard : cluster.getShards()) {
             for (String key : listMissingKeys(shard)) {
-                verify(bank.isKeyUnreadable(key) || bank.findReceipt(key) == null, "false-missing-receipt", "The bank has shown key=%s in time", key);
+                verify(
+                        bank.isKeyUnreadable(key) || bank.findReceipt(key) == null,
+                        "false-missing-receipt",
+                        "The bank has shown key=%s in time",
+                        key);
             }
         }
     }
