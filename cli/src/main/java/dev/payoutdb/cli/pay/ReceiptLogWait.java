@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Waits while a new or restarted shard reads the bank's log, which takes longer than the default retry timeout. Thread-safe. */
+/** Waits while a new or restarted shard reads the bank's log or earlier payouts, which takes longer than the default retry timeout. Thread-safe. */
 final class ReceiptLogWait {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(30);
 
-    private static final List<Blocker> BLOCKERS = List.of(Blocker.RESTORE_CHECK_PENDING, Blocker.FIRST_READ_PENDING);
+    private static final List<Blocker> BLOCKERS =
+            List.of(Blocker.RESTORE_CHECK_PENDING, Blocker.FIRST_READ_PENDING, Blocker.FILE_REBUILD_PENDING);
 
     private final Terminal terminal;
     private final long deadlineNanos;

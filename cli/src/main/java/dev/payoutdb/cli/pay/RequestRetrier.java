@@ -12,16 +12,20 @@ record RequestRetrier(Duration retryTimeout, ReceiptLogWait receiptLogWait, Rout
 
     /** Repeats {@code request} until it succeeds, fails for good, or has failed for {@code retryTimeout}. */
     <T> T execute(Supplier<T> request) {
-        long startNanos = System.nanoTime();
-        while (true) {
+        // The timeout begins with the first failure, because the seal of a large file can take longer.
+        long startNanos = 0;
+        for (int failureCount = 0; ; failureCount++) {
             try {
                 return request.get();
             } catch (PayoutdbException.UnavailableException error) {
                 Duration delay = Comparators.max(RETRY_DELAY, routerDelay.getRemainingDelay());
-                if (receiptLogWait.extendsTimeout(error.getProblem())) {
+                boolean isExtended = receiptLogWait.extendsTimeout(error.getProblem());
+                if (isExtended || failureCount == 0) {
                     startNanos = System.nanoTime();
-                } else if (Thread.currentThread().isInterrupted()
-                        || System.nanoTime() + delay.toNanos() - startNanos >= retryTimeout.toNanos()) {
+                }
+                if (Thread.currentThread().isInterrupted()
+                        || (!isExtended
+                                && System.nanoTime() + delay.toNanos() - startNanos >= retryTimeout.toNanos())) {
                     throw error;
                 }
                 Uninterruptibles.sleepUninterruptibly(delay);

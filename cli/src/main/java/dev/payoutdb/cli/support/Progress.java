@@ -45,6 +45,9 @@ public final class Progress implements AutoCloseable {
     private String formatLine() {
         long count = doneCount.get();
         String rate = Text.formatCount((long) (count * 1e9 / (System.nanoTime() - startedAtNanos))) + "/s";
+        if (totalCount == 0 && count == 0) {
+            return "%s, %d s".formatted(label, (System.nanoTime() - startedAtNanos) / 1_000_000_000);
+        }
         if (totalCount == 0) {
             return "%s %s  %s".formatted(label, Text.formatCount(count), rate);
         }

@@ -1,0 +1,36 @@
+# `pay` only reads and uploads
+
+The server's rules are in [pay-files.md](pay-files.md). This entry supersedes the client's checks in [corrected-files.md](corrected-files.md) and [input-rules.md](input-rules.md).
+
+## The problem
+
+`pay` decided by itself whether a row repeated a wage. It read each account's last payouts, guessed other spellings of the account ID, compared holders' names word by word, and waited 15 s to see whether another `pay` was alive.
+That was about 2,800 lines, and 16 known issues came from them: 11 double payments, and 5 refusals or delays of correct rows. A client cannot order itself against another client, it sees no file that is not submitted yet,
+and the SDK and HTTP users had none of it. One account with 100,000 payouts made a file of 10 rows take 200 s.
+
+## The decision
+
+`pay` declares the file, uploads it, seals it and submits it. It keeps no state between runs. The first three steps pay nobody, and a rerun makes a new file whose rows the server already knows,
+so a kill at any step needs no recovery code. A test stops a client after each step, reruns `pay`, and then lets the first client go on.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| A file without `--pay-run` | It is declared without a run, and compared like any other. | A generated run ID would change which run a key belongs to, and a rerun would have to find it again. No check would leave the most common command unprotected. |
+| `--corrects` without `--pay-run` | Refused. The router finds a row's link to its stopped wage through the run. | Setting `replaces` in the client would put the matching back into it. |
+| When `--close-run` closes | Before the upload. The statement is true whether or not this file is admitted. | Confirming that run's findings automatically is unsafe, because a finding names only the newest collision, and may hide an older open run. A dry run does that, since it pays nothing. |
+| `--allow-repeated-wages` | It waives only `repeated_wage`. | In 0.6.1 it waived open cancelled runs. A daily job that now has the option permanently would pay every undeclared correction. |
+| `--allow-similar-keys` | The client confirms by digest if every finding is `respelled_key`. | A field in the API would serve one option. The digest already makes it exact. |
+| `--dry-run` | It asks the cluster if one is named, and says which it did. | Always needing a cluster would break the validation of files on a laptop. |
+| `submitPayouts` | It declares a run only if its rows span several requests. Otherwise the router's implicit file is the same check in one commit. | Declaring every run adds three round trips for each employer of a batch. It is also weaker for a program that calls once for each chunk, because an implicit file's finding blocks the run's later chunks. |
+| An invalid row in `submitPayouts` | It is left out of the file, and gets its own error. | Failing the run would break the documented result for each item. |
+
+## What the acceptance tests found
+
+The old tests paid every worker at one bank account, so nearly all of them became repetitions. They were rewritten with a destination for each worker, and now assert what each worker nets.
+The tests of one class share a cluster, and each has its own prefix.
+
+- A too-late row was paid again when it was added to the correction's run with `--add-rows` and without `--corrects`, because the first run was closed by then. A run's later files now inherit `corrects`.
+- I expected one of two concurrent corrections to be refused at its seal. Both can be admitted, because neither has a payout yet. The account's shard then rejects the second replacement of each wage.
+- The server's normal form of a key does not undo a wrong encoding, a date's serial number or rounding to 15 digits, which the old client guessed. Such a key is refused within its run, within the window, and for a repeated period, but not otherwise.
+
+A reproduction script that expected a refusal for an old reason keeps its checks. Only its set-up was changed, where that paid equal wages to one destination.
