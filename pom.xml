@@ -304,6 +304,9 @@
     <!-- Spotless and Error Prone on all code, and NullAway on the source. Warnings are errors. -->
     <profile>
       <id>lint</id>
+      <properties>
+        <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+      </properties>
       <build>
         <!-- A directory of its own lets this profile run while tests use target/. -->
         <directory>${project.basedir}/target/lint</directory>
@@ -312,7 +315,6 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <proc>full</proc>
-              <failOnWarning>true</failOnWarning>
               <showWarnings>true</showWarnings>
               <annotationProcessorPaths>
                 <path>

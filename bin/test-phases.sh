@@ -85,7 +85,13 @@ run_build_phase() {
 
 # The profile builds in target/lint. Without 'clean', Maven would skip the classes that are up to date.
 run_lint_phase() {
-  run_logged_maven lint --threads 3 --fail-at-end --activate-profiles lint clean test-compile
+  local arguments=(--threads 3 --fail-at-end --activate-profiles lint clean test-compile)
+  run_logged_maven lint "${arguments[@]}" && return
+  # A failed module hides the warnings of the modules that depend on it.
+  run_logged_maven all-warnings -Dmaven.compiler.failOnWarning=false -Dspotless.check.skip "${arguments[@]}"
+  echo "All warnings:"
+  grep -E '^\[WARNING\] .*\.java' "$output_directory/all-warnings.log" | sort -u
+  return 1
 }
 
 # Runs each *Test class outside the simulation in a JVM of its own. They use real threads, sockets and timeouts.

@@ -197,6 +197,27 @@ test('finds runs without their exact ID', async () => {
   await waitForTile('Paid', '30');
 });
 
+test('warns that a run has no control total', async () => {
+  await openPage('pay-runs?search=january');
+  await page.locator('.notice', { hasText: 'The run has no control total' }).waitFor();
+});
+
+test("leads from the alarm to a rejected payout and the bank's error", async () => {
+  const [key] = await runWithBankSetting('rejection_probability', async () => {
+    const keys = await submitRows('may', 'pending', 1);
+    await openPage('');
+    await page.locator('.notice a[href="#/rejected"]').first().click();
+    await getRow(keys[0]).getByText('422').waitFor();
+    await saveScreenshot('rejected');
+    await getButton('Evidence', getRow(keys[0])).click();
+    await dialog.locator('dt:text("Rejected") + dd').getByText('the last alone').waitFor();
+    return keys;
+  });
+  await runWhilePaused(() => {});
+  await waitForState([key], 'paid');
+  await page.getByText('The bank has rejected no pending payout.').waitFor();
+});
+
 test('does not call a payout unsent while the bank holds its request', async () => {
   await configureBank({ hold_ms: 20_000 });
   await runWithBankSetting('hold_probability', async () => {

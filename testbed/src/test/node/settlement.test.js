@@ -22,6 +22,7 @@ test('confirms the fence, and shows the contradictions of the receipts', async (
   await submitDialog('Confirm fence');
   await page.getByText('Review 2 contradictions').waitFor();
   await page.getByText('Review 2 withheld accounts').waitFor();
+  await page.getByText('Review 3 waived sources').waitFor();
   await saveScreenshot('forced-incident');
 });
 

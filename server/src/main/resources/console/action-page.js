@@ -19,8 +19,9 @@ const getSubject = (action) =>
   action.field ??
   (action.site ? `site ${action.site}` : `shard ${action.shard}`);
 
-function describeSettlement({ withhold_keys, release_accounts }) {
+function describeDetails({ withhold_keys, release_accounts, provider }) {
   return [
+    provider && html('div.muted', 'Bank: ', createUserText(provider)),
     withhold_keys &&
       html('div.muted', 'Withheld keys: ', withhold_keys.length > 0 ? joinUserTexts(withhold_keys) : 'none'),
     release_accounts && html('div.muted', 'Released accounts: ', joinUserTexts(release_accounts)),
@@ -33,7 +34,7 @@ function createCells(action) {
     html('td', action.actor),
     html('td', describeAction(action)),
     html('td.code.wrapped', createUserText(getSubject(action))),
-    html('td.wrapped', createUserText(action.reason), describeSettlement(action)),
+    html('td.wrapped', createUserText(action.reason), describeDetails(action)),
   ];
 }
 

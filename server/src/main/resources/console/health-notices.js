@@ -4,6 +4,7 @@ import { createResumeButton } from './cluster-actions.js';
 import { createLink, createNotice, createUserText, getTone } from './components.js';
 import { html } from './dom.js';
 import { getIncidentLink, UNRESOLVED_FILTER, countPayouts } from './incident-model.js';
+import { countMissingSalvage } from './salvage-dialog.js';
 import { isOutOfDate, store } from './store.js';
 
 const MAX_LISTED_SUBJECT_COUNT = 12;
@@ -25,6 +26,8 @@ const ACTIONS_BY_CODE = {
   unresolved_payouts: () => createIncidentLink(({ totals }) => countPayouts(totals, UNRESOLVED_FILTER) > 0),
   uncertain_payouts: () => createLink('#/uncertain', 'Review'),
   unpaid_payouts: () => createLink('#/owed', 'Review'),
+  rejected_payouts: () => createLink('#/rejected', 'Review'),
+  salvaged_payouts: () => createIncidentLink(({ ledgers }) => countMissingSalvage(ledgers) > 0),
   receipt_conflict: () => createLink('#/receipts', 'Review'),
   unexplained_receipts: () => createLink('#/receipts', 'Review'),
   receipts_missing: () => createLink('#/receipts', 'Review'),

@@ -33,6 +33,7 @@ import { countPayouts, filterTotals, getLedgerState, STATES, STATUSES } from './
 import { listSteps } from './incident-steps.js';
 import { PagedTable } from './paged-table.js';
 import { createPayoutTable, describeEmptySearch, searchPayouts } from './payout-table.js';
+import { openSalvageDialog } from './salvage-dialog.js';
 import { store } from './store.js';
 
 const TIMELINE_STEPS = [
@@ -59,6 +60,8 @@ function createHeading(incident) {
       requester && [` · ${requester.actor}: `, createUserText(requester.reason)],
     ),
     html('button.link', { onclick: () => openPayRunDialog(incident) }, 'Affected pay runs'),
+    incident.ledgers.some(({ salvage }) => salvage.salvaged_count > 0) &&
+      html('button.link', { onclick: () => openSalvageDialog(incident.ledgers) }, 'Salvaged payouts'),
   );
 }
 
@@ -146,8 +149,11 @@ function describeSignOff(ledger) {
 function openLedgerDialog(ledger) {
   const describeTotal = (total) =>
     html('div', `${formatCount(total.count)} ${total.status} and ${total.state}: ${formatAmounts([total])}`);
+  const describeTotals = (totals) => (totals.length > 0 ? totals.map(describeTotal) : 'no payouts');
   const describeContradiction = ({ idempotency_key, source, explanation }) =>
     html('div', createUserText(idempotency_key), ` (${source}): `, createUserText(explanation));
+  const describeWaiver = ({ name, explanation }) => html('div', createUserText(name), ': ', createUserText(explanation));
+  const { salvaged_count, missing_count, sources, dismissed_by } = ledger.salvage;
   openDialog(
     `Ledger ${ledger.id}`,
     createFacts([
@@ -156,9 +162,16 @@ function openLedgerDialog(ledger) {
       ['Unknown range', ledger.unknown_range && `after position ${formatCount(ledger.unknown_range.after_position)}`],
       ['Sources checked', ledger.sources.checked.join(', ') || 'none'],
       ['Unreachable', ledger.sources.unreachable.join(', ') || 'none'],
+      ['Waived', ledger.sources.waived.length > 0 && ledger.sources.waived.map(describeWaiver)],
+      [
+        'Salvaged',
+        sources.length > 0 &&
+          `${formatNoun(salvaged_count, 'payout')} from ${sources.join(', ')}. Still missing: ${formatCount(missing_count)}.`,
+      ],
+      ['Salvage dismissed by', dismissed_by && [`${dismissed_by.actor}: `, createUserText(dismissed_by.reason)]],
       ['Contradictions', ledger.contradictions.length > 0 ? ledger.contradictions.map(describeContradiction) : 'none'],
-      ['Totals now', ledger.totals.map(describeTotal)],
-      ['At sign-off', ledger.signed_off_totals?.map(describeTotal)],
+      ['Totals now', describeTotals(ledger.totals)],
+      ['At sign-off', ledger.signed_off_totals && describeTotals(ledger.signed_off_totals)],
     ]),
     html('footer', createCloseButton('Close')),
   );

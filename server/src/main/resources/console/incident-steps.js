@@ -16,6 +16,7 @@ import {
   UNRESOLVED_FILTER,
 } from './incident-model.js';
 import { openLostRunDialog } from './pay-run-cancellation.js';
+import { countMissingSalvage, openSalvageDialog } from './salvage-dialog.js';
 import { openSettlementDialog } from './settlement-dialog.js';
 import { store } from './store.js';
 
@@ -77,6 +78,11 @@ function* listReviewSteps(incident) {
   const openLedgers = incident.ledgers.filter((ledger) => !ledger.signed_off);
   const assumptions = describeAssumptions(openLedgers.filter(({ complete }) => complete));
   if (assumptions) yield { tone: 'warning', title: 'Check what the promotion assumed', text: assumptions };
+  const waivedNames = new Set(openLedgers.flatMap(({ sources }) => sources.waived.map(({ name }) => name)));
+  if (waivedNames.size > 0) {
+    const text = ['The recovery went on without ', joinUserTexts([...waivedNames]), ". Each ledger's details say why."];
+    yield { tone: 'warning', title: `Review ${formatNoun(waivedNames.size, 'waived source')}`, text };
+  }
 }
 
 function* listSignOffSteps(incident) {
@@ -130,6 +136,15 @@ function* listOtherIncidentSteps(incident) {
 
 function* listFollowUpSteps(incident, showEntries) {
   const createFilterButton = (filter) => html('button', { onclick: () => showEntries(filter) }, 'Show them');
+  const salvagedCount = countMissingSalvage(incident.ledgers);
+  if (salvagedCount > 0) {
+    yield {
+      tone: 'danger',
+      title: `Pay or dismiss ${formatNoun(salvagedCount, 'salvaged payout')}`,
+      text: 'They were acknowledged, and only a witness or node that has returned had them. Nothing pays them by itself.',
+      action: html('button', { onclick: () => openSalvageDialog(incident.ledgers) }, 'Show them'),
+    };
+  }
   const unresolvedCount = countPayouts(incident.totals, UNRESOLVED_FILTER);
   if (unresolvedCount > 0) {
     const text =

@@ -1,4 +1,4 @@
-// The pages that are one list: incidents, uncertain and owed payouts, and search results.
+// The pages that are one list: incidents, uncertain, owed and rejected payouts, and search results.
 
 import { iteratePages } from './api.js';
 import { createAmounts, createBadge, createCard, createEmptyState, createTable } from './components.js';
@@ -76,6 +76,16 @@ export function mountOwedPage(container) {
     showOwedPayouts(table, filter, 'No such payout is owed.');
   });
   container.append(createCard('Owed payouts', 'A returned payout counts as declined.', form.element, table.element));
+}
+
+export function mountRejectedPage(container) {
+  const table = createPayoutTable();
+  table.show({
+    createPages: () => iteratePages('/v1/payouts', { rejected: true, allow_partial: true }),
+    emptyText: 'The bank has rejected no pending payout.',
+  });
+  const subtitle = 'The bank refused their requests. They stay pending, and are sent again until you stop them.';
+  container.append(createCard('Rejected payouts', subtitle, table.element));
 }
 
 export function mountSearchPage(container) {

@@ -6,7 +6,13 @@ import { mountClusterPage } from './cluster-page.js';
 import { html, updateChildren } from './dom.js';
 import { formatDuration, formatShards, sumBy } from './format.js';
 import { mountIncidentPage } from './incident-page.js';
-import { mountIncidentListPage, mountOwedPage, mountSearchPage, mountUncertainPage } from './list-pages.js';
+import {
+  mountIncidentListPage,
+  mountOwedPage,
+  mountRejectedPage,
+  mountSearchPage,
+  mountUncertainPage,
+} from './list-pages.js';
 import { parseLocation } from './location.js';
 import { mountOverviewPage } from './overview-page.js';
 import { mountPayRunPage } from './pay-run-page.js';
@@ -34,6 +40,7 @@ const PAGES = [
     getAlertCount: () => sumBy(store.shards ?? [], (shard) => shard.uncertain_count),
   },
   { path: 'owed', label: 'Owed', mount: mountOwedPage },
+  { path: 'rejected', label: 'Rejected', mount: mountRejectedPage },
   { path: 'receipts', label: 'Receipts', mount: mountReceiptPage },
   { path: 'pay-runs', label: 'Pay runs', mount: mountPayRunPage },
   { path: 'search', label: 'Search', mount: mountSearchPage },

@@ -3,7 +3,7 @@
 import { createBadge, createFacts, createPayRunLink, createUserText } from './components.js';
 import { createCloseButton, openDialog } from './dialog.js';
 import { html } from './dom.js';
-import { formatCount, formatDateTime, formatLabel, formatMoney } from './format.js';
+import { formatCount, formatDateTime, formatLabel, formatMoney, formatNoun } from './format.js';
 
 const STATE_EXPLANATIONS = {
   pending: 'It has no receipt yet. The bank may already have the request.',
@@ -32,6 +32,7 @@ const STATUS_EXPLANATIONS = {
 };
 
 export const getBankState = (payout) => (payout.return ? 'returned' : payout.state);
+export const isRejected = ({ state, rejection }) => state === 'pending' && rejection !== undefined;
 const createUserLines = (...texts) => texts.map((text) => html('div', createUserText(text)));
 const describeAttribution = (attribution) => attribution && createUserLines(attribution.actor, attribution.reason);
 
@@ -39,6 +40,7 @@ export function createStateBadges(payout) {
   return [
     createBadge(getBankState(payout)),
     payout.conflict && createBadge('conflict'),
+    isRejected(payout) && createBadge('rejected'),
     ['written_off', 'paid_earlier', 'disputed', 'cancelled_disputed'].includes(payout.wage_status) &&
       createBadge(payout.wage_status),
     createUserText(payout.return?.code ?? payout.decline_code ?? ''),
@@ -60,6 +62,17 @@ export function describeConflicts({ late_receipt, conflicting_receipts = [] }) {
   return lines.length > 0 && createUserLines(...lines);
 }
 
+function describeRejection({ error, count, alone, first_rejected_at, next_attempt_at }) {
+  return [
+    createUserLines(error),
+    html(
+      'div',
+      `${formatNoun(count, 'request')} since ${formatDateTime(first_rejected_at)}, the last ${alone ? 'alone' : 'with other payouts'}.`,
+      next_attempt_at && ` The next attempt is at ${formatDateTime(next_attempt_at)}.`,
+    ),
+  ];
+}
+
 export function listIdentityFacts(payout) {
   return [
     ['Key', createUserText(payout.idempotency_key)],
@@ -77,6 +90,7 @@ export function openEvidenceDialog(payout) {
       ['Bank state', [createStateBadges(payout), html('div', STATE_EXPLANATIONS[getBankState(payout)])]],
       ['Wage', WAGE_EXPLANATIONS[payout.wage_status]],
       ['No reissue', payout.reissue_refusal && createUserText(payout.reissue_refusal)],
+      ['Rejected', payout.rejection && describeRejection(payout.rejection)],
       ['Receipt', createUserText(payout.receipt_id ?? 'none')],
       ['Conflict', describeConflicts(payout)],
       ['Conflict settled by', describeAttribution(payout.conflict_settlement)],

@@ -6,7 +6,7 @@ import { html } from './dom.js';
 import { formatMoney, formatWageTotals } from './format.js';
 import { PagedTable } from './paged-table.js';
 import { listPayoutActions } from './payout-actions.js';
-import { createStateBadges, openEvidenceDialog } from './payout-dialogs.js';
+import { createStateBadges, isRejected, openEvidenceDialog } from './payout-dialogs.js';
 import { isOperator } from './store.js';
 
 const HEADINGS = ['Key', 'Account', '>Amount', 'Gap status', 'Bank state', 'Receipt', ''];
@@ -56,7 +56,7 @@ function createCells(payout, onChange) {
     html('td.code.wrapped', createUserText(payout.account_id)),
     html('td.number', formatMoney(payout.amount_minor, payout.currency)),
     html('td', payout.gap ? createBadge(payout.gap.status) : html('span.muted', 'not in a gap')),
-    html('td', createStateBadges(payout)),
+    html('td', createStateBadges(payout), isRejected(payout) && html('div.muted.wrapped', createUserText(payout.rejection.error))),
     html('td.code.muted.wrapped', createUserText(payout.receipt_id ?? '–')),
     html(
       'td.number',

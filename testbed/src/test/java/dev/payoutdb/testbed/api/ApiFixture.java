@@ -127,6 +127,31 @@ final class ApiFixture implements AutoCloseable {
         }
     }
 
+    /** Runs {@code eastFailure}, and forces every shard over, with the waivers that its first request is refused for. */
+    void forceFailover(Runnable eastFailure) {
+        List<JsonNode> shards = auditor.listAll("/v1/shards?limit=" + SHARD_COUNT);
+        eastFailure.run();
+        awaitCluster()
+                .until(() -> auditor.listAll("/v1/shards?limit=" + SHARD_COUNT).stream()
+                        .allMatch(shard -> shard.get("state").asText().equals("unavailable")));
+        for (JsonNode shard : shards) {
+            ObjectNode request = ContractClient.JSON
+                    .createObjectNode()
+                    .put("expected_epoch", shard.get("epoch").asLong())
+                    .put("force", true)
+                    .put("witness_group", "0-spare")
+                    .put("statement", "East is down")
+                    .put("reason", "Region loss");
+            String path = "/v1/shards/" + shard.get("shard") + "/failover";
+            request.set(
+                    "lost_witnesses",
+                    operator.post(path, request)
+                            .expectProblem(409, "precondition_failed")
+                            .get("lost_witnesses"));
+            operator.post(path, request).expectStatus(200);
+        }
+    }
+
     void configureProvider(String setting, double value) {
         cluster.createProviderApi().put("/v1/settings", Map.of(setting, value)).requireSuccess();
     }

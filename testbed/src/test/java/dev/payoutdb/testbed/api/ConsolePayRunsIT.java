@@ -1,8 +1,13 @@
 package dev.payoutdb.testbed.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
+import dev.payoutdb.testbed.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -13,6 +18,7 @@ class ConsolePayRunsIT {
     @Test
     void showsTheCountsOfTheApi(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         try (ApiFixture api = new ApiFixture(new ClusterOptions(directory))) {
+            declareRejectionStatus(api.cluster);
             ClusterFile file = api.cluster.getClusterFile();
             NodeProject.runBrowserScript(
                     "test-pay-runs",
@@ -22,5 +28,19 @@ class ConsolePayRunsIT {
                             "PROVIDER_URL", file.providerUrl(),
                             "PROVIDER_TOKEN", file.providerToken()));
         }
+    }
+
+    /** Without this, the simulated provider's 422 leaves a payout uncertain instead of rejected. */
+    private static void declareRejectionStatus(LocalCluster cluster) throws IOException {
+        Path topologyFile = cluster.getDirectory().resolve("topology.json");
+        JsonNode topology = ContractClient.JSON.readTree(topologyFile.toFile());
+        topology.withObjectProperty("provider")
+                .putArray("not_processed_statuses")
+                .add(422);
+        Path edited = Files.writeString(topologyFile.resolveSibling("edited.json"), topology.toString());
+        Files.move(edited, topologyFile, StandardCopyOption.ATOMIC_MOVE);
+        String[] gateways = {"gateway-east", "gateway-west"};
+        cluster.terminate(gateways);
+        cluster.start(gateways);
     }
 }

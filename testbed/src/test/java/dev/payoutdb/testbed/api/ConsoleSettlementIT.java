@@ -1,7 +1,5 @@
 package dev.payoutdb.testbed.api;
 
-import static dev.payoutdb.testbed.api.ApiFixture.SHARD_COUNT;
-import static dev.payoutdb.testbed.api.ApiFixture.awaitCluster;
 import static dev.payoutdb.testbed.api.ApiFixture.createPayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +21,7 @@ class ConsoleSettlementIT {
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         try (ApiFixture api = new ApiFixture(directory, WitnessLayout.ONE_REGION)) {
             plantReplacementReceipts(api);
-            forceFailover(api);
+            api.forceFailover(() -> api.cluster.destroy(LocalCluster.EAST));
 
             NodeProject.runBrowserScript(
                     "test-settlement",
@@ -57,30 +55,5 @@ class ConsoleSettlementIT {
                 .createProviderApi()
                 .post("/v1/submissions", Map.of("payouts", replacements))
                 .requireSuccess();
-    }
-
-    private static void forceFailover(ApiFixture api) {
-        List<JsonNode> shards = api.auditor.listAll("/v1/shards?limit=" + SHARD_COUNT);
-        api.cluster.destroy(LocalCluster.EAST);
-        awaitCluster()
-                .until(() -> api.auditor.listAll("/v1/shards?limit=" + SHARD_COUNT).stream()
-                        .allMatch(shard -> shard.get("state").asText().equals("unavailable")));
-        for (JsonNode shard : shards) {
-            ObjectNode request = ContractClient.JSON
-                    .createObjectNode()
-                    .put("expected_epoch", shard.get("epoch").asLong())
-                    .put("force", true)
-                    .put("witness_group", "0-spare")
-                    .put("statement", "East is destroyed")
-                    .put("reason", "Region loss");
-            String path = "/v1/shards/" + shard.get("shard") + "/failover";
-            request.set(
-                    "lost_witnesses",
-                    api.operator
-                            .post(path, request)
-                            .expectProblem(409, "precondition_failed")
-                            .get("lost_witnesses"));
-            api.operator.post(path, request).expectStatus(200);
-        }
     }
 }

@@ -57,6 +57,7 @@ public final class StaticFiles {
             "payout-table.js",
             "phone.css",
             "receipt-page.js",
+            "salvage-dialog.js",
             "settlement-dialog.js",
             "store.js");
 
