@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
+import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The console shows a pay run as the API counts it. pay-runs.test.js has the steps and the assertions. */
@@ -32,14 +33,14 @@ class ConsolePayRunsIT {
 
     /** Without this, the simulated provider's 422 leaves a payout uncertain instead of rejected. */
     private static void declareRejectionStatus(LocalCluster cluster) throws IOException {
-        Path topologyFile = cluster.getDirectory().resolve("topology.json");
+        Path topologyFile = new ClusterDirectory(cluster.getDirectory()).getTopologyFile();
         JsonNode topology = ContractClient.JSON.readTree(topologyFile.toFile());
         topology.withObjectProperty("provider")
                 .putArray("not_processed_statuses")
                 .add(422);
         Path edited = Files.writeString(topologyFile.resolveSibling("edited.json"), topology.toString());
         Files.move(edited, topologyFile, StandardCopyOption.ATOMIC_MOVE);
-        String[] gateways = {"gateway-east", "gateway-west"};
+        String[] gateways = {"gateway-east", "gateway-west", "gateway-central"};
         cluster.terminate(gateways);
         cluster.start(gateways);
     }

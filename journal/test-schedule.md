@@ -1,0 +1,66 @@
+# The schedule of the tests
+
+## Problem
+
+CI took 24 minutes on 32 processors, and the goal was 12, with the same seeds, timeouts and assertions. `bin/test` compiled everything twice, and then ran one
+Maven build, in which each module's lint, unit tests and cluster tests waited for the previous module. Only the random seeds used every processor.
+
+Other builds and clusters shared the machine during nearly all measurements below, at load averages from 30 to 290. So the CPU times are more reliable than the elapsed times, and even they grow when every processor is busy.
+
+## Before
+
+| Phase | Elapsed | Load average |
+|---|---|---|
+| The first build | about 0:25 | 12 |
+| Lint of all modules but `simulation` | 2:45 | 12 to 70 |
+| Unit tests, in four JVMs | 5:00 | 30 to 70 |
+| Cluster tests of `testbed`, four at a time | 6:58 | 50 to 80 |
+| Cluster tests of `cli` | Stopped after 4:30, with 10 of 19 classes done | 80 to 150 |
+| Simulation | Not reached | |
+
+## Options
+
+| Option | Measurement | Kept |
+|---|---|---|
+| One build, with four threads | 0:29 and 125 CPU-seconds | Yes |
+| Lint in `target/lint`, beside the simulation | It needs one or two processors, so it leaves the critical path | Yes |
+| The 2,010 scripted simulation tests in one JVM with 32 threads | 0:53 and 1,040 CPU-seconds. The review had proposed 12 JVMs, each of which would compile the same code. That was not measured. | Yes |
+| ParallelGC for 1,000 random seeds | 0:56 instead of 1:08 with G1, and the same 1,270 CPU-seconds | Yes |
+| Also huge pages, compact headers and an 8 GiB young generation | 0:54 | No |
+| Optimizing the simulation | The profile is flat. Its top method has 5%. | No |
+| A class-data-sharing archive for the clusters | 63 CPU-seconds for a start instead of 86. Creating it takes 35 s beside the simulation. | Yes |
+| Also `-XX:+AOTClassLinking` | 60, which is within the noise | No |
+| Also `-XX:CompileThresholdScaling=5`, without relocation of the archive | 54 instead of 60 | No. The code of a failover would stay interpreted for longer, which changes what the timeouts mean. |
+| The cluster tests of both modules in one pool, with one cluster for 3 processors | See below | Yes |
+| One JVM for each class of unit tests | 1,270 CPU-seconds for 154 classes, of which about half may be starts and compilation | Yes. The classes cannot share a JVM concurrently, because some capture the log, and the three longest take 56 to 103 s. |
+| Lint and the simulation at `nice 19` beside the cluster tests | Not tried. It would fill the idle processors, but a starved primary fails a test. | No |
+
+[local-cluster.md](local-cluster.md) rejected the archive because one start cannot repay it. A hundred starts do.
+
+Maven 3.8 resolves a sibling module only in a build that has compiled it, and runs dependent modules in sequence. So it cannot run two modules' tests at once on one build.
+`bin/test` starts JUnit's console launcher instead, with class paths that the build writes. `mvn verify` still runs the same tests.
+
+## The schedule
+
+1. The build.
+2. The unit tests on a quarter of the processors. Lint, the simulation and the archive run on the others, and get all when the unit tests end. Below 16 processors, the unit tests run first.
+3. The cluster tests, alone. The longest classes start first, and `FalseFailoverIT`, whose pause is 350 ms short of the failure timeout, last.
+
+## After
+
+The whole schedule has not yet run on an idle machine.
+
+## What went wrong
+
+- **The first version ran no cluster test of `testbed`, and said nothing.** `grep -L` exits with 1 if no file matches, which ended the list of classes after those of `cli`. Only the total, 68 tests, showed it.
+  Each phase now checks that every class is in a report.
+- The simulation's JVM grew to 16 GiB with the default heap limit. Every test JVM now has a limit.
+- I expected the cluster tests to wait most of the time. They are bound by CPU time: a cluster has 18 JVMs, and uses about one processor even when it has no work.
+- A warning in `core` ended the lint of every module. After a failure, `bin/test` now compiles again without `-Werror`, to list all warnings.
+
+## Expected failures
+
+A test of a known issue expects an `AssertionError`, and 38 of 67 would also have passed with one from their set-up. Most of those issues are fixed now.
+One design needed no edit of a test: accept only a failure whose stack frame is the test's last call. It was rejected without a trial, because `try` blocks and helpers move that call.
+It would also have been wrong for the simulation, whose monitor often finds the bug before the last assertion. I had moved such a step into a set-up myself, and the test failed.
+So the author marks the set-up with `runSetUp`, and `ExpectedFailureGuardTest` parses the sources to find a test without it. It cannot tell whether the guard covers the right steps.
