@@ -197,6 +197,12 @@
         <artifactId>payoutdb-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
+      <dependency>
+        <groupId>dev.payoutdb</groupId>
+        <artifactId>payoutdb-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

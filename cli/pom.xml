@@ -38,6 +38,10 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -36,6 +36,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -80,6 +80,10 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

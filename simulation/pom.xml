@@ -20,5 +20,9 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -10,12 +10,17 @@
   </parent>
 
   <artifactId>payoutdb-test-support</artifactId>
-  <description>What bin/test needs to run the tests and to report their results. It is not part of the product.</description>
+  <description>Helpers of the tests, and the launcher and the summary of bin/test. It is not part of the product.</description>
 
   <dependencies>
     <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.junit.platform</groupId>
       <artifactId>junit-platform-console</artifactId>
+      <optional>true</optional>
     </dependency>
   </dependencies>
 </project>

@@ -48,5 +48,9 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.payoutdb</groupId>
+      <artifactId>payoutdb-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -27,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 
 /** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
 class BackupIT extends AbstractCommandTest {
@@ -138,15 +137,6 @@ class BackupIT extends AbstractCommandTest {
                                         .distinct()
                                         .count()
                                 == 1));
-    }
-
-    /** A failure of {@code steps} must not count as the expected one. */
-    private static void runSetUp(Executable steps) {
-        try {
-            steps.execute();
-        } catch (Throwable error) {
-            throw new IllegalStateException("The set-up failed", error);
-        }
     }
 
     /** Takes a backup, pays a file into {@link #PARTLY_LOST_RUN}, and finishes a restore of that backup. */

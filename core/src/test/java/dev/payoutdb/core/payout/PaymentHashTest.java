@@ -1,5 +1,6 @@
 package dev.payoutdb.core.payout;
 
+import static dev.payoutdb.testsupport.SetUp.computeSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -91,13 +92,13 @@ class PaymentHashTest {
     @ExpectedToFail(
             value = "Without a payment hash or a body, only an exact echo matches",
             withExceptions = AssertionError.class)
-    void matchesAnUnresolvedPayoutOfFormatVersion1WithMetadata() throws TextFormat.ParseException {
-        PayoutRequest echo = TextFormat.parse(REQUEST, PayoutRequest.class);
-        PayoutEvidence evidence = PayoutEvidence.newBuilder()
+    void matchesAnUnresolvedPayoutOfFormatVersion1WithMetadata() {
+        PayoutRequest echo = computeSetUp(() -> TextFormat.parse(REQUEST, PayoutRequest.class));
+        PayoutEvidence evidence = computeSetUp(() -> PayoutEvidence.newBuilder()
                 .setRequestHash(RequestHash.compute(
                         TextFormat.parse(REQUEST + "metadata { key: \"m\" value: \"v\" }", PayoutRequest.class)
                                 .toByteString()))
-                .build();
+                .build());
         Receipt receipt = Receipt.newBuilder()
                 .setRequestHash(RequestHash.compute(echo.toByteString()))
                 .setPaymentHash(PaymentHash.compute(echo))

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.CancellationGroup;

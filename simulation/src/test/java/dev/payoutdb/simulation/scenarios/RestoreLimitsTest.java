@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -87,6 +88,7 @@ class RestoreLimitsTest extends ForcedScenario {
             bank.addForeignReceipt(request);
         });
 
+        // The monitor finds the bug during the restore, so that is no part of the set-up.
         restoreBackup(backups.getFirst());
 
         assertThat(getNewestLedger().getKeys()).isEmpty();

@@ -115,15 +115,6 @@ abstract class Scenario {
         delegatedClaimsEnabled = false;
     }
 
-    /** A failure of {@code steps} must not count as the expected one. */
-    static void runSetUp(Runnable steps) {
-        try {
-            steps.run();
-        } catch (AssertionError error) {
-            throw new IllegalStateException("The set-up failed", error);
-        }
-    }
-
     @AfterEach
     void auditFinalState() {
         cluster.healAll();

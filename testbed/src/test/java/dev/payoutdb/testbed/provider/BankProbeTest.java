@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.provider;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -298,8 +299,7 @@ class BankProbeTest extends AdapterFixture {
     @ExpectedToFail(value = "Only a submission can test submissions", withExceptions = AssertionError.class)
     void sendsNothingIfOnlySubmissionsFail() {
         behavior = (path, _) -> path.equals(SUBMISSIONS) ? new Answer(502, "") : BANK_ANSWER;
-        // A failure of the set-up is a ConditionTimeoutException, and so is not the expected one.
-        connectAndAwaitProof(ANCHORED);
+        runSetUp(() -> connectAndAwaitProof(ANCHORED));
 
         assertThat(gateway.permitsSubmission()).isFalse();
     }

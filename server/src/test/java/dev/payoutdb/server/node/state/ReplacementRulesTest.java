@@ -7,6 +7,7 @@ import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
 import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static dev.payoutdb.server.node.state.TestRecords.loseAndResolve;
 import static dev.payoutdb.server.node.state.TestRecords.setRulesVersion;
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
@@ -351,9 +352,10 @@ class ReplacementRulesTest {
     @Test
     @ExpectedToFail(value = "Its row equals one that the sweep has stopped", withExceptions = AssertionError.class)
     void owesAWageThatRelease040CalledTooLateAndThenCancelled() {
-        applyOutcome(state, cancelBatchedReissueInRelease040(), Disposition.ABANDONED);
-
-        upgradeRules();
+        runSetUp(() -> {
+            applyOutcome(state, cancelBatchedReissueInRelease040(), Disposition.ABANDONED);
+            upgradeRules();
+        });
 
         assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
     }
