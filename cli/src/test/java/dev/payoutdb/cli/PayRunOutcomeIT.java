@@ -122,7 +122,8 @@ class PayRunOutcomeIT extends AbstractCommandTest {
                 .shard();
         assertThat(runCommand(0, "pay-run", "find", "ILES").output()).containsPattern("(?m)^files +\\d+ +\\d+ +no");
         killNodes(1 - shard);
-        assertThat(runCommand(6, "pay-run", "find", "--retry-timeout=2").output()).contains("files");
+        assertThat(runCommand(6, "pay-run", "find", "--retry-timeout=2").output())
+                .contains("files");
         assertThat(runCommand(6, "pay-run", "list", "files", "--retry-timeout=2")
                         .output())
                 .contains("files-4");

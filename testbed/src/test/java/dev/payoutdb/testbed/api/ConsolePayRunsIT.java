@@ -1,6 +1,7 @@
 package dev.payoutdb.testbed.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
@@ -11,7 +12,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
-import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The console shows a pay run as the API counts it. pay-runs.test.js has the steps and the assertions. */
