@@ -41,4 +41,6 @@ hash of its log's shape, and the ledger stores the parts that are complete. A ne
 
 A new payout looks up the salvage only while some salvaged payout is missing, so the ordinary write pays one comparison.
 
+`SalvageIT` passes with `-Dsalvage.payouts=200000` on real processes with their default heaps: four sources are read, and the export has 56 MB.
+
 Full witnesses still take salvage records. Otherwise the forked region could not rejoin, and they could never trim.

@@ -67,3 +67,5 @@ My first sweep read the uncertain payouts and then the pending ones. A batch tha
 The bank drops out in one place, the list of banks since a position, and only for the ledgers before the waiver. If it serves its log later, its receipts still settle the withheld payouts.
 The ledger becomes incomplete, because old disks can no longer be ruled out. The waiver cannot protect a key that the shard has lost and the bank has paid. The command says so, and no
 salvaged payout of that shard is offered as payable.
+
+The outside check scripts that force a failover after the loss of east now pass `--lost-witness` for its three witnesses. Their checks are unchanged.

@@ -57,9 +57,10 @@ class SalvageIT extends AbstractCommandTest {
         assertThat(client.createOperatorClient().listShards().getFirst().payoutCount())
                 .isZero();
         checkRefusesAnEditedFile(file);
+checkRefusesAWageThatWasPaidUnderAnotherKey(file, requests.get(1));
 
         assertThat(payFile(file)).isEqualTo("created");
-        assertThat(payFile(file)).isEqualTo("replayed");
+        assertThat(payFile(file, "--allow-repeated-wages")).isEqualTo("replayed");
 
         // The file has the original requests, so the client's own repetition is a replay too.
         assertThat(client.openSession().submitPayouts(requests.subList(1, PAYOUT_COUNT)))
@@ -136,10 +137,17 @@ class SalvageIT extends AbstractCommandTest {
         runCommand(2, "pay", file.toString(), "--pay-run=other");
     }
 
-    /** Returns the one result of all its payouts. */
-    private String payFile(Path file) throws IOException {
-        JsonNode totals =
-                runCommand(0, "pay", file.toString(), "--json").parseJson().required("totals");
+    private void checkRefusesAWageThatWasPaidUnderAnotherKey(Path file, PayoutRequest wage) throws IOException {
+PayoutRequest rerun = new PayoutRequest("rerun", wage.accountId(), wage.amountMinor(), wage.currency(), wage.destination(), null, null, null).withPayRunId("january-again");
+client.openSession().submitPayouts(List.of(rerun)).forEach(Result::getOrThrow);
+Path firstLine = Files.write(file.resolveSibling("first.jsonl"), Files.readAllLines(file).subList(0, 1));
+assertThat(runCommand(ExitCodes.ATTENTION, "pay", firstLine.toString(), "--expect-count=1").errorOutput()).contains(wage.idempotencyKey(), "1 of 1 payouts were refused", "--allow-repeated-wages");
+runCommand(0, "cancel", "rerun", "--reason=The salvage pays it", "--yes");
+}
+
+/** Returns the one result of all its payouts. */
+private String payFile(Path file, String... options) throws IOException {
+JsonNode totals = runCommand(0, Stream.concat(Stream.of("pay", file.toString(), "--json"), Stream.of(options)).toArray(String[]::new)).parseJson().required("totals");
         assertThat(totals).hasSize(1);
         assertThat(totals.at("/0/count").asLong()).isEqualTo(PAYOUT_COUNT - 1);
         return totals.at("/0/result").asText();

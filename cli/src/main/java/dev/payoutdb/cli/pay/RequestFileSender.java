@@ -39,7 +39,9 @@ final class RequestFileSender {
             "--ca-file",
             "--retry-timeout");
 
-    private static final int BATCH_SIZE = 5_000;
+    /** Fits one request, so that the router checks the rows of each pay run in it as a file, with no control total. */
+private static final int BATCH_SIZE = 1_000;
+
     private static final int MAX_PRINTED_FAILURES = 20;
 
     record Row(String result, String currency, long count, String amount) {}
@@ -79,7 +81,7 @@ final class RequestFileSender {
         }
         printTotals();
         if (failureCount > 0) {
-            terminal.printNote("error: %s of %s payouts were refused."
+            terminal.printNote("error: %s of %s payouts were refused. If they equal other wages, and are still owed, pass --allow-repeated-wages."
                     .formatted(Text.formatCount(failureCount), Text.formatCount(file.getRowCount())));
         }
         return failureCount > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
@@ -93,7 +95,7 @@ final class RequestFileSender {
                         request -> requireNonNull(request.payRunId()), TreeMap::new, Collectors.toList()))
                 .forEach((payRunId, rows) -> {
                     PayFileClient file = session.declarePayFile(
-                            new PayFileRequest(payRunId).withAddRows().withAllowRepeatedWages());
+                            new PayFileRequest(payRunId).withAddRows().withAllowRepeatedWages().withControlTotal(new ControlTotal((long) rows.size(), null)));
                     file.addRows(0, rows);
                     file.sealFile(rows.size(), null);
                 });
