@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.GapLedger;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,10 +59,15 @@ class SalvageIT extends AbstractCommandTest {
         assertThat(client.createOperatorClient().listShards().getFirst().payoutCount())
                 .isZero();
         checkRefusesAnEditedFile(file);
-checkRefusesAWageThatWasPaidUnderAnotherKey(file, requests.get(1));
 
-        assertThat(payFile(file)).isEqualTo("created");
-        assertThat(payFile(file, "--allow-repeated-wages")).isEqualTo("replayed");
+        submitUnderAnotherKey(requests.getLast());
+        // Only the request with that wage is refused.
+        assertThat(payFile(ExitCodes.ATTENTION, file))
+                .isEqualTo(Map.of("created", PAYOUT_COUNT - 1_000, "refused", 999));
+        runCommand(0, "cancel", "rerun", "--reason=The salvage pays it", "--yes");
+        assertThat(payFile(0, file, "--allow-repeated-wages"))
+                .isEqualTo(Map.of("replayed", PAYOUT_COUNT - 1_000, "created", 999));
+        assertThat(payFile(0, file)).isEqualTo(Map.of("replayed", PAYOUT_COUNT - 1));
 
         // The file has the original requests, so the client's own repetition is a replay too.
         assertThat(client.openSession().submitPayouts(requests.subList(1, PAYOUT_COUNT)))
@@ -137,20 +144,32 @@ checkRefusesAWageThatWasPaidUnderAnotherKey(file, requests.get(1));
         runCommand(2, "pay", file.toString(), "--pay-run=other");
     }
 
-    private void checkRefusesAWageThatWasPaidUnderAnotherKey(Path file, PayoutRequest wage) throws IOException {
-PayoutRequest rerun = new PayoutRequest("rerun", wage.accountId(), wage.amountMinor(), wage.currency(), wage.destination(), null, null, null).withPayRunId("january-again");
-client.openSession().submitPayouts(List.of(rerun)).forEach(Result::getOrThrow);
-Path firstLine = Files.write(file.resolveSibling("first.jsonl"), Files.readAllLines(file).subList(0, 1));
-assertThat(runCommand(ExitCodes.ATTENTION, "pay", firstLine.toString(), "--expect-count=1").errorOutput()).contains(wage.idempotencyKey(), "1 of 1 payouts were refused", "--allow-repeated-wages");
-runCommand(0, "cancel", "rerun", "--reason=The salvage pays it", "--yes");
-}
+    private void submitUnderAnotherKey(PayoutRequest wage) {
+        PayoutRequest rerun = new PayoutRequest(
+                        "rerun",
+                        wage.accountId(),
+                        wage.amountMinor(),
+                        wage.currency(),
+                        wage.destination(),
+                        null,
+                        null,
+                        null)
+                .withPayRunId("january-again");
+        client.openSession().submitPayouts(List.of(rerun)).forEach(Result::getOrThrow);
+    }
 
-/** Returns the one result of all its payouts. */
-private String payFile(Path file, String... options) throws IOException {
-JsonNode totals = runCommand(0, Stream.concat(Stream.of("pay", file.toString(), "--json"), Stream.of(options)).toArray(String[]::new)).parseJson().required("totals");
-        assertThat(totals).hasSize(1);
-        assertThat(totals.at("/0/count").asLong()).isEqualTo(PAYOUT_COUNT - 1);
-        return totals.at("/0/result").asText();
+    /** Returns the number of payouts with each result. */
+    private Map<String, Integer> payFile(int expectedExitCode, Path file, String... options) throws IOException {
+        return runCommand(
+                        expectedExitCode,
+                        Stream.concat(Stream.of("pay", file.toString(), "--json"), Stream.of(options))
+                                .toArray(String[]::new))
+                .parseJson()
+                .required("totals")
+                .valueStream()
+                .collect(Collectors.toMap(
+                        total -> total.required("result").asText(),
+                        total -> total.required("count").asInt()));
     }
 
     private GapLedger.Salvage getSalvage() {

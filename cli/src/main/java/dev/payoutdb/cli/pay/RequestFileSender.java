@@ -14,6 +14,7 @@ import dev.payoutdb.client.PayFileClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.ControlTotal;
 import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
@@ -40,7 +41,7 @@ final class RequestFileSender {
             "--retry-timeout");
 
     /** Fits one request, so that the router checks the rows of each pay run in it as a file, with no control total. */
-private static final int BATCH_SIZE = 1_000;
+    private static final int BATCH_SIZE = 1_000;
 
     private static final int MAX_PRINTED_FAILURES = 20;
 
@@ -81,8 +82,9 @@ private static final int BATCH_SIZE = 1_000;
         }
         printTotals();
         if (failureCount > 0) {
-            terminal.printNote("error: %s of %s payouts were refused. If they equal other wages, and are still owed, pass --allow-repeated-wages."
-                    .formatted(Text.formatCount(failureCount), Text.formatCount(file.getRowCount())));
+            terminal.printNote(
+                    "error: %s of %s payouts were refused. If they equal other wages, and are still owed, pass --allow-repeated-wages."
+                            .formatted(Text.formatCount(failureCount), Text.formatCount(file.getRowCount())));
         }
         return failureCount > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
     }
@@ -94,8 +96,10 @@ private static final int BATCH_SIZE = 1_000;
                 .collect(Collectors.groupingBy(
                         request -> requireNonNull(request.payRunId()), TreeMap::new, Collectors.toList()))
                 .forEach((payRunId, rows) -> {
-                    PayFileClient file = session.declarePayFile(
-                            new PayFileRequest(payRunId).withAddRows().withAllowRepeatedWages().withControlTotal(new ControlTotal((long) rows.size(), null)));
+                    PayFileClient file = session.declarePayFile(new PayFileRequest(payRunId)
+                            .withAddRows()
+                            .withAllowRepeatedWages()
+                            .withControlTotal(new ControlTotal((long) rows.size(), null)));
                     file.addRows(0, rows);
                     file.sealFile(rows.size(), null);
                 });

@@ -110,7 +110,8 @@ class HttpApiIT {
     class Afterwards {
         @Test
         void everyDocumentedOperationHasSucceeded() {
-            assertThat(api.contract.getOperationIdsWithoutSuccess()).isEmpty();
+            // That one needs another bank, and succeeds in ClosedBankIT under the same contract.
+            assertThat(api.contract.getOperationIdsWithoutSuccess()).containsExactly("waiveBank");
         }
 
         @Test

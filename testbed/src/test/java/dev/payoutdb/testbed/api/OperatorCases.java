@@ -325,6 +325,7 @@ abstract class OperatorCases {
                         .get("awaits_resume")
                         .asBoolean())
                 .isTrue();
+        checkSalvageIsEmpty(path, ledger.get("incident_id").asText());
         long pauseVersion =
                 operator.getJson("/v1/shards/1").get("pause_version").asLong();
         operator.post("/v1/shards/1/outbox/resume", Map.of("reason", "Drill", "expected_version", pauseVersion))
@@ -338,6 +339,28 @@ abstract class OperatorCases {
         changeSettingInAllFiles("failure_timeout_ms", failureTimeoutMs);
         api.cluster.start("node-1-0");
         switchOverToEast(1);
+    }
+
+    private void checkSalvageIsEmpty(String ledgerPath, String incidentId) {
+        awaitCluster()
+                .untilAsserted(() -> assertThat(operator.getJson(ledgerPath + "/salvaged-payouts")
+                                .get("data"))
+                        .isEmpty());
+        for (String path : List.of(ledgerPath, "/v1/incidents/" + incidentId)) {
+            awaitCluster()
+                    .untilAsserted(() -> assertThat(operator.getJson(path + "/salvage-export")
+                                    .asText()
+                                    .lines())
+                            .hasSize(2)
+                            .first()
+                            .asString()
+                            .startsWith("{\"summary\":"));
+        }
+        operator.post(ledgerPath + "/dismiss-salvage", REASON).expectProblem(400, "invalid_request");
+        operator.post(ledgerPath + "/dismiss-salvage", Map.of("salvaged_count", 0, "reason", "Drill"))
+                .expectStatus(200);
+        operator.post(ledgerPath + "/waive-bank", Map.of("provider", "http://127.0.0.1:1", "reason", "Drill"))
+                .expectProblem(409, "precondition_failed");
     }
 
     private void changeSettingInAllFiles(String name, long value) throws IOException {
