@@ -29,3 +29,5 @@ A reviewing model suspects that a repairing node still gets no proof after a res
 The condition is in the memory of the node that raised it, and ends with that process. The error stays in its log.
 
 **Test.** `AbandonedHistoryTest`.
+
+**Later.** [Epoch IDs](../epoch-ids.md) fixed what this entry leaves open.

@@ -33,3 +33,5 @@ That is an [undeclared restore](../restores.md), which those nodes' reports then
 
 **Tests.** In `OldWitnessDisksTest`: `promotesNoOldNodeThatStartsWithTheOthers` and `promotesNoOldNodeThatStartsLater`. `promotesNoOldNodeOverOldWitnessesAndCoordinators` is expected to fail.
 `AbandonedHistoryTest.promotesACurrentNodeIfTheReplicaReturnsWithAPowerCut` shows the first regression.
+
+**Later.** [Epoch IDs](../epoch-ids.md) fixed what this entry leaves open.

@@ -14,3 +14,5 @@ A spare group should avoid the halt, but not the loss of those payouts. That was
 
 **Test.** `ReusedEpochTest.haltsNoWitnessInAForcedFailoverFromTheAbandonedHistory` is expected to fail. Its first version followed the order above, and the simulation's monitor rejected the node's start,
 because it forgets a history that was rolled back. The test therefore writes the abandoned history last, and then gives every process except the nodes the disk of the other one.
+
+**Later.** [Epoch IDs](../epoch-ids.md) fixed what this entry leaves open.

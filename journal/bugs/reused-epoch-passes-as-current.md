@@ -17,3 +17,5 @@ before its jump, since a fenced epoch may never have committed. That changes a m
 A node that meets the primary first [now reloads](abandoned-history-never-reloads.md). The [halt of the witnesses](reused-epoch-halts-witnesses.md) has the same cause.
 
 **Tests.** The tests of `ReusedEpochLimitsTest` are expected to fail.
+
+**Later.** [Epoch IDs](../epoch-ids.md) fixed what this entry leaves open.

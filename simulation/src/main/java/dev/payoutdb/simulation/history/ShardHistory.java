@@ -50,7 +50,7 @@ public final class ShardHistory {
     private final Map<KnownChunk.DiskId, Long> witnessTrimPositions = new HashMap<>();
     private LogModel model;
 
-    /** A committed payout that a forced failover has discarded, and the disks that had its body then. */
+    /** A committed payout that a forced failover or a rollback has lost, and the disks that had its body then. */
     public record LostPayout(PayoutEvidence evidence, List<KnownChunk.DiskId> holders) {}
 
     ShardHistory(World world, int shard, boolean manualSignOff) {
@@ -228,6 +228,7 @@ public final class ShardHistory {
 
     /** Ends the committed log at {@code position}, where it ended at {@code timeNanos}. Nodes may still have the later branch. */
     void rollBack(long position, long timeNanos) {
+        recordLostPayouts(position);
         discardAfter(position, rolledBackPoints);
         chunksByEpoch.forEach((epoch, chunks) -> {
             if (chunks.firstEntry().getValue().getCreatedAtNanos() > timeNanos) {

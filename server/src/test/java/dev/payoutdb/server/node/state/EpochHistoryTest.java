@@ -3,9 +3,11 @@ package dev.payoutdb.server.node.state;
 import static dev.payoutdb.core.Protos.createPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
@@ -62,6 +64,37 @@ class EpochHistoryTest {
     void waitsForANewerEpochAlthoughItsPositionIsApplied() {
         assertThat(history.checkToken(createPoint(5, 160), APPLIED)).isEqualTo(new TokenCheck.NotReached());
         assertThat(history.checkToken(createPoint(4, 201), APPLIED)).isEqualTo(new TokenCheck.NotReached());
+    }
+
+    /** Epoch 5 started on disks that were copied at position 200, while epoch 4 went on. */
+    @Test
+    void reportsTokensBeyondOldDisksAsLost() {
+        LogPoint applied = new Epoch(6, 66).createPoint(300);
+        history.add(StoredLedger.newBuilder()
+                .setNewEpoch(5)
+                .setEpochId(55)
+                .setEndPosition(200)
+                .setReceiptsRead(true)
+                .setStart(EpochStart.newBuilder().setAssumption(SealAssumption.RESTARTED_WITNESSES))
+                .build());
+        history.add(StoredLedger.newBuilder()
+                .setNewEpoch(6)
+                .setEpochId(66)
+                .setEndPosition(250)
+                .build());
+
+        assertThat(history.checkToken(createPoint(4, 201), applied)).isEqualTo(new TokenCheck.Lost(5));
+        assertThat(history.checkToken(new Epoch(6, 1).createPoint(260), applied))
+                .isEqualTo(new TokenCheck.Lost(5));
+        assertThat(history.checkToken(new Epoch(6, 1).createPoint(900), applied))
+                .isEqualTo(new TokenCheck.Lost(5));
+        assertThat(history.checkToken(new Epoch(6, 66).createPoint(260), applied))
+                .isEqualTo(new TokenCheck.Reached());
+        assertThat(history.checkToken(createPoint(6, 260), applied))
+                .as("without an ID")
+                .isEqualTo(new TokenCheck.Reached());
+        assertThat(history.checkToken(new Epoch(5, 55).createPoint(251), applied))
+                .isEqualTo(new TokenCheck.Invalid());
     }
 
     @Test

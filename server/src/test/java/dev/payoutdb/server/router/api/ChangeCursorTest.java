@@ -3,11 +3,14 @@ package dev.payoutdb.server.router.api;
 import static dev.payoutdb.server.router.api.ScriptedApi.createReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.Epoch;
 import io.vertx.core.json.JsonObject;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +30,21 @@ class ChangeCursorTest {
             api.primaries = (shard, _) -> createReply(1).setOriginFingerprint(200 + shard);
 
             assertThat(api.get(PATH + "?cursor=" + cursor, "").body()).contains("invalid_request", "earlier cluster");
+        }
+    }
+
+    @Test
+    void passesTheEpochIdOfACursorToThePrimary(@TempDir Path directory) throws Exception {
+        try (ScriptedApi api = new ScriptedApi(directory)) {
+            Set<Integer> requestedIds = ConcurrentHashMap.newKeySet();
+            api.primaries = (_, request) -> {
+                requestedIds.add(request.getListChanges().getEpochId());
+                return createReply(1).setApplied(new Epoch(2, Epoch.MAX_ID).createPoint(1));
+            };
+
+            getCursor(api.get(PATH + "?cursor=" + getCursor(api.get(PATH, "")), ""));
+
+            assertThat(requestedIds).containsExactlyInAnyOrder(Epoch.NO_ID, Epoch.MAX_ID);
         }
     }
 

@@ -6,7 +6,6 @@ import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
-import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -64,9 +63,9 @@ final class Lineage {
         if (summary.getEndPosition() != appliedPosition) {
             summary = summary.toBuilder().setEndPosition(appliedPosition).build();
         }
-        return summary.getEpochStartsCount() > 0
-                        && summary.getEpochStartsList().getLast().getPosition() > appliedPosition
-                ? LogSummaries.sliceLog(summary, 0, appliedPosition)
+        int lastIndex = summary.getEpochStartsCount() - 1;
+        return lastIndex >= 0 && summary.getEpochStarts(lastIndex).getPosition() > appliedPosition
+                ? summary.toBuilder().removeEpochStarts(lastIndex).build()
                 : summary;
     }
 
