@@ -50,6 +50,8 @@ The simulation's monitor forgot a rolled-back branch, so no test could restart a
 | A returning witness with a higher abandoned epoch fenced the primary for good (3 seeds, of which one was traced). The primary took that log for a successor's, and dropped its own restart. | Only a readmitted witness, or a descendant, shows a successor. |
 | Later: **one key on two shards.** A node kept shard 0's payouts through a forced failover. Shard 1 had no such node, lost their claims undetected, and gave a key to another account. | The shards share their witnesses, which now pass the evidence on. If all three lack a committed record of any shard, every shard with an open assumption starts a restore. |
 
+One later seed timed out without a fault of the protocol. A restoring shard read pages of 14 receipts while the harness had already resumed another shard under load, so one pass over two banks' logs took over 30 s. The harness now stops the load before it resumes.
+
 Two mistakes were found in other ways.
 
 - **A surviving mutant showed a needless rule, and a missing one.** A fork with a higher epoch ignores the primary's announcements, so two special cases let it follow a lower epoch. Removing one failed no test, because

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.session.SessionToken;
@@ -11,6 +12,7 @@ import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.faults.RandomFaults;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Clients;
@@ -63,6 +65,7 @@ final class UndetectedRollback {
     private final Map<Machine, LogPoint> sparedNodes = new LinkedHashMap<>();
 
     private final List<LostWrite> lostWrites = new ArrayList<>();
+    private final List<PacketFilter> isolations = new ArrayList<>();
     private boolean isInLostHistory;
     private boolean readsLostWrites;
 
@@ -95,12 +98,14 @@ final class UndetectedRollback {
         List<Machine> spared = drawSparedNodes();
         ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(spared));
         startAndAwaitSignOff(cluster.getMachines());
-        runLostHistory(spared);
+        boolean returnsAtOnce = random.drawChance(0.25);
+        boolean keepsRunning = !returnsAtOnce && random.drawChance(0.3);
+        runLostHistory(spared, keepsRunning);
         Machine witness = random.drawElement(cluster.getMachines(ProcessKind.WITNESS));
         Machine.DiskImage abandonedWitnessDisk = witness.copyDisk();
         image.restoreDisks();
         faults.forgetOldPackets();
-        if (random.drawChance(0.25)) {
+        if (returnsAtOnce) {
             returnNodesAtOnce();
         } else {
             startAndAwaitSignOff(cluster.getOtherMachines(spared));
@@ -120,6 +125,9 @@ final class UndetectedRollback {
         readsLostWrites = false;
         // A fork that returns while a seal's assumption is open starts a restore.
         steps.confirmFences().run();
+        // With a few receipts in each page, a restoring shard reads the log barely faster than another shard would
+        // extend it.
+        workload.stop();
         setOutboxesPaused(false);
     }
 
@@ -179,8 +187,8 @@ final class UndetectedRollback {
                 .toList();
     }
 
-    /** Stops the spared nodes at different times, and the workload. */
-    private void runLostHistory(List<Machine> spared) {
+    /** Stops the spared nodes at different times, or cuts them off if each {@code keepsRunning}. It also stops the workload. */
+    private void runLostHistory(List<Machine> spared, boolean keepsRunning) {
         runEpochs();
         for (int shard : cluster.getShards()) {
             Session session = clients.createSession(Site.EAST);
@@ -193,7 +201,11 @@ final class UndetectedRollback {
             LogPoint applied = node.getNode().getState().getApplied();
             // That record is then durable.
             cluster.runFor(SETTLING_MS);
-            node.cutPower();
+            if (keepsRunning) {
+                isolations.add(cluster.getNetwork().dropPackets(packet -> packet.involves(node.getName())));
+            } else {
+                node.cutPower();
+            }
             sparedNodes.put(node, applied);
         }
         cluster.runFor(random.drawLogUniform(10, 2_000));
@@ -268,6 +280,16 @@ final class UndetectedRollback {
             node.start();
         }
         cluster.runFor(random.drawLogUniform(1, 3_000));
+        if (!isolations.isEmpty()) {
+            // Until it hears a witness or the primary, a node that has kept running has no evidence, and accepts a lost
+            // token.
+            cluster.getWorld().trace().recordEvent("fault.running-fork-returns");
+            cluster.getNetwork()
+                    .dropPackets(packet -> packet.hasKind(MessageCase.READ_REQUEST)
+                            && spared.contains(cluster.getMachine(packet.destination())));
+            isolations.forEach(PacketFilter::remove);
+            cluster.runFor(PROMOTION_TIMEOUT_MS / 4);
+        }
         cluster.healAll();
     }
 

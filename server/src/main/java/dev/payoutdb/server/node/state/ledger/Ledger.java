@@ -28,7 +28,6 @@ public final class Ledger {
         totals = new TotalSet(stored.getTotalsList());
     }
 
-    /** Returns the epoch that the promotion started, which identifies the ledger in its shard. */
     /** Returns whether this epoch may have started without committed records, because it was forced or its disks may have been old. */
     public boolean mayFollowLostRecords() {
         return isForced() || EpochStarts.assumesCurrentWitnesses(getStart());
@@ -38,6 +37,7 @@ public final class Ledger {
         return row.getEpochId();
     }
 
+    /** Returns the epoch that the promotion started, which identifies the ledger in its shard. */
     public long getEpoch() {
         return row.getNewEpoch();
     }
