@@ -7,13 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.payoutdb.cli.support.ExitCodes;
-import dev.payoutdb.client.ApiJson;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterDirectory;
+import dev.payoutdb.testbed.history.ApiModel;
 import dev.payoutdb.testbed.load.Payroll;
 import dev.payoutdb.testbed.scenario.Scenario;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An outage, a sandbox and rejections of the simulated provider, on real processes. */
@@ -43,20 +44,11 @@ class BankIncidentIT extends AbstractCommandTest {
             scenario.awaitSignedOffLedger(0, epoch);
             cluster.terminate(GATEWAYS);
             cluster.start(GATEWAYS);
-            List<PayoutRequest> manualPayments = scenario.getKeys(payroll).subList(0, 20).stream()
-                    .map(this::readPayout)
-                    .map(payout -> new PayoutRequest(
-                            payout.idempotencyKey(),
-                            payout.accountId(),
-                            payout.amountMinor(),
-                            payout.currency(),
-                            payout.destination(),
-                            payout.reference(),
-                            payout.metadata(),
-                            null))
+            List<ApiModel.Request> manualPayments = IntStream.range(payroll.firstIndex(), payroll.firstIndex() + 20)
+                    .mapToObj(scenario.getGenerator().getHistory()::getRequest)
                     .toList();
             cluster.createProviderApi()
-                    .post("/v1/manual-payments", JSON.readTree(ApiJson.encode(Map.of("payouts", manualPayments))))
+                    .post("/v1/manual-payments", ApiModel.JSON.valueToTree(Map.of("payouts", manualPayments)))
                     .requireSuccess();
 
             updateProvider("outage_status", 0);
@@ -103,7 +95,7 @@ class BankIncidentIT extends AbstractCommandTest {
         assertThat(readPayout("second").state()).isEqualTo(PayoutState.PENDING);
 
         runCommand("configuration", "confirm", "bank_identity=http://other", "--all", "--reason=typo")
-                .expectExit(ExitCodes.ATTENTION);
+                .expectExit(ExitCodes.REFUSED);
         runCommand(0, "configuration", "confirm", "bank_identity=" + readProviderUrl(), "--all", "--reason=renamed");
 
         awaitState("second", PayoutState.PAID);
