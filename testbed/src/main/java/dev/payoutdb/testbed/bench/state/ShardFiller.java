@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Topology;
@@ -66,8 +67,22 @@ public record ShardFiller(long payoutCount, int accountCount, boolean hasRandomK
                 next = startStep(log, block + BLOCKS_PER_STEP, blockCount);
                 store.applyChunks(chunks);
             }
+            skipReceiptCheck(store);
             store.writeState();
             return store.getLogEnd();
+        }
+    }
+
+    /** Without a checkpoint, the next primary searches the provider's log only for later receipts. */
+    private static void skipReceiptCheck(OfflineStore store) {
+        List<LogRecord> records =
+                store.readState(state -> state.getUnexplainedReceipts().getState().getProgressList().stream()
+                        .map(logProgress -> LogRecord.newBuilder()
+                                .setReceiptLogProgress(logProgress.toBuilder().clearCheckpoint())
+                                .build())
+                        .toList());
+        if (!records.isEmpty()) {
+            store.applyChunks(SyntheticLog.createChunks(store.getLogEnd(), records));
         }
     }
 

@@ -66,6 +66,14 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
                 .build();
     }
 
+    /** Returns the chunks of {@code records}, which have no bodies, after {@code end}. */
+    static List<LogChunk> createChunks(LogPoint end, List<LogRecord> records) {
+        ChunkList chunks = new ChunkList(Epoch.of(end), end.getPosition() + 1);
+        chunks.records.addAllRecords(records);
+        chunks.closeChunk();
+        return chunks.closed;
+    }
+
     List<LogChunk> createBlocks(long firstIndex, long endIndex) {
         return LongStream.range(firstIndex, endIndex)
                 .mapToObj(this::createBlock)
