@@ -1,0 +1,84 @@
+# Admitting a payroll file on the server
+
+## The problem
+
+A key stops one request from being paid twice, and nothing stopped one wage from being paid under two keys. Release 0.6.1 checked that in `pay`, with about 5,800 lines
+that read accounts' histories and guessed. Models that tested it paid twice under default settings: with the same file under another run ID, with a second correction, and with a file
+that had each wage twice. API and SDK clients got no check at all. A file of 10 rows took 200 s if one account had 100,000 payouts.
+
+## Where the decision is made
+
+| Option | Result |
+|---|---|
+| In the client, as before | It cannot order two concurrent files, and other clients lack it. |
+| On the shard that the destination hashes to | A file must then either wait for nearly every shard, or decide without one. If the missing shard has the only unchanged row, a changed row is paid twice. |
+| **On one home shard for each employer** | One log orders all of an employer's files and cancellations. Its outage stops that employer's new runs, and nothing else. |
+
+A small exhaustive model of the rules came first. It found a counterexample for each rule that was left out. Those are now the scripted tests `PayFile*Test`, each with a mutant.
+
+## Records carry rows
+
+The primary computes the new rows, and the record is a list of keys and values. The alternative was a record for each decision, from which every node derives the index.
+
+| | Rows in the record | Decisions in the record |
+|---|---|---|
+| Reads on the four other nodes | None | Two for each row, on the apply path |
+| A change of the rules | Touches no stored record | Needs the old rules frozen |
+| Log bytes | A destination's row is written whole, with up to 12 claims | Only the new claim |
+
+Only the first was built. The primary reads through its own unapplied changes, so pages follow each other without waiting for commits.
+
+## Comparing a large file
+
+The node's heap is 256 MiB, and a file may have millions of rows. It must be compared with itself, with earlier files and with concurrent ones.
+
+| Option | Why not |
+|---|---|
+| One seal at a time | A large file would stop every other payroll for minutes. |
+| Compare, then index after the admission | The file's own repetitions need a set of all its rows in memory, and other seals must wait until the index is complete. |
+| Compare, and then compare again with what changed meanwhile | The second pass can be outrun in turn. |
+| **Index while comparing, and let a claim count only once its file is admitted** | Chosen. The index finds the file's own repetitions, and the admission changes one row. |
+
+Two concurrent files with a common wage then see each other's claims. The younger waits and starts again. Restarting whichever finishes second would let a stream of small files starve a large one.
+The price is that a refused file and a dry run write claims too, which the next change of each row or the expiry removes.
+
+## The index
+
+One index for each way to collide would take five reads and writes for each row. One row for each destination takes one, but is unbounded for a garnishment agency.
+So the first 12 claims are in the destination's row, and only further ones go into the five lists. One predicate decides on whatever the lookup returns.
+
+A list keeps one claim for each of the newest 64 runs. That covers daily pay for the 35 days that claims live. A destination with more runs can lose an older run's claim, which the guarantees state.
+Refusing whenever a list has overflowed was rejected, because every ordinary payroll with such a destination would need a confirmation.
+
+## Where this differs from the first design
+
+| Subject | Decision | Reason |
+|---|---|---|
+| What an admission matches | The fields that move money, and not the request hash | A payout that is rebuilt from a receipt has the bank's echo, and so another hash. |
+| Manifests of earlier releases and of `registerKeys` | They stay on their shards, and are not moved | A row with a finding is looked up there, which is exact for runs of any age, and needs no migration of keys. |
+| Too-late rows | The home shard asks the account's shard during the seal | The router would otherwise hold the state of a comparison. |
+| Cancelling one payout | It does not go to the home shard | Nothing there would read it yet. A correction asks the account's shard, and a lost cancellation is a lost order. Holds will need it. |
+| An unmatched row of a correction | Always a finding, also at an unknown destination | It may be a too-late wage with a new account ID and new bank numbers. |
+| `corrects` without a run | Refused | Only a payout of a run is admitted, and the admission is what sets `replaces`. |
+| A stopped wage of a closed run | It still counts as a repetition within the window or period | The home shard does not know which rows were stopped, and asking is safe. |
+| `require_control_total` | Off by default, and on in the example topology | Not every payroll system reports a total. It applies to declared files, because a request's body cannot be truncated unnoticed. |
+
+## What went wrong
+
+The model had passed, and the first implementation still paid twice in four ways. The simulation's audit of what each worker nets found three, and a model that tested the CLI found one.
+
+| Fault | Wrong assumption | Fix |
+|---|---|---|
+| No rebuild followed a restore that the cluster had detected itself. | That every loss of records starts an epoch without a seal quorum | The rebuild follows every ledger with an unknown range. |
+| A repetition was sent under the ID of a cancelled run, and was then corrected. | That a cancelled run's file needs no comparison, because it sends nothing | It is compared like any other, except with its own corrections. |
+| A correction's second file omitted `corrects`, after the first had closed the run. | That each file states what it is | A run's later files correct what its first did. |
+| A row without a payout was corrected. A rerun then stored the stopped original, and a second correction replaced it. | That corrections need the home shard only while the original is absent | Every correction looks at the wage's other corrections. |
+
+The last one passed my first 80 random runs, and showed in other models' runs. So `PayrollStressTest` now runs the clerks without faults, at about 17 times the rate.
+Review found two more. A payout that has lost its body has no destination, so its rebuilt claim is indexed by its account. And the correction of a correction that was never submitted must replace the first payout.
+
+The first limit on open requests counted queued rows. A large admission queues only one page at a time, so that bounded nothing. It now counts the requests' bytes.
+
+## Cost
+
+COST
