@@ -81,4 +81,26 @@ The first limit on open requests counted queued rows. A large admission queues o
 
 ## Cost
 
-COST
+These runs used one shard, with all its processes on 4 cores of a machine whose load average was about 200. So they overstate every cost, and only their ratios carry over.
+Each row had a destination of its own. The seals were run once each.
+
+| Step | 2,000,000 rows, without read-ahead | 500,000 rows, with it |
+|---|---|---|
+| Upload | 29 s | 8.5 s |
+| First seal | 96 s, and 134 µs of CPU a row in the cluster | 21 s, and 128 µs |
+| Seal of a rerun | 28 s | 11 s |
+| Seal of a repetition, with a finding in every row | Not finished after 300 s | 43 s |
+
+Reads of RocksDB took about 40% of the primary's event loop in the first column, so other threads now read four pages ahead. On 4 saturated cores that gained only about 14%, and its main use is that a cold disk cannot block the loop.
+It made the rerun slower, because it also read the destinations, which a known row never needs. It now skips them while every row so far is known, which was not measured again.
+The repetition waited for a confirmation of the epoch before each page's lookups. Those need none, because an old answer can only keep a finding.
+
+Payouts without a declared file cost this much of the primary's event loop, in three alternating runs. The primary was also the accounts' shard.
+
+| Request | Without a run | With a run of its own |
+|---|---|---|
+| 1,000 payouts | 69, 61 and 71 µs a payout | 95, 90 and 122 µs |
+| 5 payouts | 143, 136 and 197 µs | 227, 229 and 285 µs |
+
+So on that machine a home shard could admit about 20,000 to 38,000 rows a second in large requests, and only about 11,000 in runs of five rows. Each request is one message, because routers do not
+batch admissions as they do writes. That is the next thing to try. The rebuild imports cancelled runs one after another, with a round trip to every shard for each, which thousands of them would make slow.

@@ -140,7 +140,9 @@ final class FileSeal {
         }
 
         private void queueNextPage() {
-            pages.readNextPage(rows -> queueStep(rows.size(), () -> matchPage(rows)));
+            pages.readNextPage(
+                    tally.getRowCount() == 0 || tally.hasUnknownRow(),
+                    rows -> queueStep(rows.size(), () -> matchPage(rows)));
         }
 
         private void matchPage(List<WageClaim> rows) {

@@ -32,11 +32,15 @@ final class PageReader {
         this.fileNumber = fileNumber;
     }
 
-    /** Calls {@code onRead}, possibly at once. It gets no rows if no page begins where the last one ended. */
-    void readNextPage(Consumer<List<WageClaim>> onRead) {
+    /**
+     * Calls {@code onRead}, possibly at once. It gets no rows if no page begins where the last one ended.
+     *
+     * @param expectsNewRows false for a rerun, whose rows are found by their keys alone
+     */
+    void readNextPage(boolean expectsNewRows, Consumer<List<WageClaim>> onRead) {
         while (pages.size() < READ_AHEAD_PAGES
                 && nextRowIndex < book.getFile(fileNumber).getRowCount()) {
-            startPage(book.getPage(fileNumber, nextRowIndex).getRowsList());
+            startPage(book.getPage(fileNumber, nextRowIndex).getRowsList(), expectsNewRows);
         }
         Page page = pages.removeFirst();
         page.onLoaded = () -> onRead.accept(page.rows);
@@ -45,14 +49,16 @@ final class PageReader {
         }
     }
 
-    private void startPage(List<WageClaim> rows) {
+    private void startPage(List<WageClaim> rows, boolean expectsNewRows) {
         Page page = new Page(rows);
         pages.add(page);
         nextRowIndex += rows.size();
         List<ByteString> keys = new ArrayList<>(2 * rows.size());
         for (WageClaim row : rows) {
             keys.add(book.getManifestKey(row.getIdempotencyKey()));
-            keys.add(book.getDestinationKey(row));
+            if (expectsNewRows) {
+                keys.add(book.getDestinationKey(row));
+            }
         }
         book.getRows().readAhead(keys, () -> {
             page.isLoaded = true;
