@@ -65,7 +65,7 @@ class BackupIT extends AbstractCommandTest {
     @Test
     void flagsARunThatHasLostAFurtherFile() throws Exception {
         startCluster(createOptions().setShardCount(2), "east", "west");
-        runCommand(0, "pay", writePayroll(DESTINATION, "before"), "--pay-run", PARTLY_LOST_RUN, "--wait");
+        runCommand(0, "pay", writePayroll("before"), "--pay-run", PARTLY_LOST_RUN, "--wait");
         payAndRestoreEarlierBackup();
         assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
         assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
@@ -92,7 +92,7 @@ class BackupIT extends AbstractCommandTest {
     @Test
     void doesNotFlagARunThatTheBackupHasWhole() throws IOException {
         startWithOriginEcho();
-        runCommand(0, "pay", writePayroll(DESTINATION, "whole"), "--pay-run", "whole", "--wait");
+        runCommand(0, "pay", writePayroll("whole"), "--pay-run", "whole", "--wait");
         awaitFollowers();
         payAndRestoreEarlierBackup();
 
@@ -109,7 +109,7 @@ class BackupIT extends AbstractCommandTest {
     void recordsALostResolutionAsCancelledAfterTheCancellationOfItsRun() throws IOException {
         startCluster(createOptions().setShardCount(2), "east");
         runCommand(0, "outbox", "pause", "--all", "--reason", "keep unsent");
-        runCommand(0, "pay", writePayroll(DESTINATION, "wage"), "--pay-run", LOST_RUN);
+        runCommand(0, "pay", writePayroll("wage"), "--pay-run", LOST_RUN);
         awaitFollowers();
         Path backup = directory.resolve("backup");
         runCommand(0, "backup", "create", backup.toString());
@@ -150,18 +150,35 @@ class BackupIT extends AbstractCommandTest {
     }
 
     private void payLostFile() throws IOException {
-        Destination destination = new Destination(DESTINATION.routingNumber(), "777", "Bo Example");
-        runCommand(0, "pay", writePayroll(destination, "lost"), "--pay-run", PARTLY_LOST_RUN, "--add-rows", "--wait");
+
+        runCommand(0, "pay", writePayroll("lost"), "--pay-run", PARTLY_LOST_RUN, "--add-rows", "--wait");
+    }
+
+    /** Each worker has a destination of its own, so that no wage repeats another. */
+    private static Destination createDestination(String key) {
+        return new Destination(
+                DESTINATION.routingNumber(), "77" + Integer.toUnsignedString(key.hashCode()), DESTINATION.holderName());
+    }
+
+    private static String formatRow(String key) {
+        Destination destination = createDestination(key);
+        return String.join(
+                ",",
+                key,
+                key,
+                "1.00",
+                "USD",
+                destination.routingNumber(),
+                destination.accountNumber(),
+                destination.holderName());
     }
 
     /** Writes a payroll file with one row for each of {@code keys}, and returns its path. */
-    private String writePayroll(Destination destination, String... keys) throws IOException {
-        String row = "%1$s,%1$s,1.00,USD,"
-                + String.join(",", destination.routingNumber(), destination.accountNumber(), destination.holderName());
+    private String writePayroll(String... keys) throws IOException {
         List<String> lines = Stream.concat(
                         Stream.of(
                                 "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name"),
-                        Stream.of(keys).map(key -> row.formatted(key)))
+                        Stream.of(keys).map(BackupIT::formatRow))
                 .toList();
         return Files.write(directory.resolve("partly-lost.csv"), lines).toString();
     }
@@ -175,14 +192,16 @@ class BackupIT extends AbstractCommandTest {
                 .contains("These counts may omit rows");
         runCommand(0, "outbox", "resume", "--all", "--reason", "the lost orders are repeated");
         assertThat(client.openSession()
-                        .submitPayout(new PayoutRequest("late", "w1", 100, "USD", DESTINATION).withPayRunId(LOST_RUN))
+                        .submitPayout(new PayoutRequest("late", "w1", 100, "USD", createDestination("late"))
+                                .withPayRunId(LOST_RUN))
                         .state())
                 .isEqualTo(PayoutState.CANCELLED);
     }
 
     private void payIntoPartlyLostRun(String key) {
         client.openSession()
-                .submitPayout(new PayoutRequest(key, key, 100, "USD", DESTINATION).withPayRunId(PARTLY_LOST_RUN));
+                .submitPayout(
+                        new PayoutRequest(key, key, 100, "USD", createDestination(key)).withPayRunId(PARTLY_LOST_RUN));
         await().atMost(TIMEOUT).until(() -> readPartlyLostRun().fullyPaid());
     }
 
@@ -196,7 +215,7 @@ class BackupIT extends AbstractCommandTest {
         await().atMost(TIMEOUT).until(() -> readPartlyLostRun().owed().isEmpty());
         assertThat(readPartlyLostRun().fullyPaid()).isFalse();
 
-        runCommand(0, "pay", writePayroll(DESTINATION, "before", "after"), "--pay-run", PARTLY_LOST_RUN);
+        runCommand(0, "pay", writePayroll("before", "after"), "--pay-run", PARTLY_LOST_RUN);
 
         assertThat(readPartlyLostRun().payoutCount()).isEqualTo(2);
         assertThat(readPartlyLostRun().mayOmitPayouts()).isFalse();
