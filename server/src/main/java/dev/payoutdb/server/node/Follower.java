@@ -88,9 +88,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
 
     /** Follows {@code sender} unless a newer primary is known, and returns whether it is a new one. */
     boolean receiveAnnouncement(String sender, PrimaryAnnouncement received) {
-        if (received.hasCopyConfirmation()) {
-            receiveCopyConfirmation(received.getCopyConfirmation());
-        }
+
         boolean isNewEpoch = received.getEpoch() > announcement.getEpoch();
         if (isNewEpoch
                 || (received.getEpoch() == announcement.getEpoch()
@@ -112,7 +110,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
     }
 
     /** A late confirmation counts too: it proves that the primary lived after this process had fsynced the copy. */
-    private void receiveCopyConfirmation(CopyConfirmation confirmation) {
+    void receiveCopyConfirmation(CopyConfirmation confirmation) {
         if (confirmation.getIncarnation() == context.messenger().getIncarnation()
                 && LogSummaries.contains(context.getLog().getSummary(), confirmation.getDurable())) {
             context.getReplayPoint().advanceTo(confirmation.getDurable().getPosition());

@@ -307,6 +307,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
             }
             case FETCH_REPLY ->
                 findFollower().ifPresent(follower -> follower.getFetcher().receive(peer, envelope));
+            case COPY_CONFIRMATION ->
+                findFollower().ifPresent(follower -> follower.receiveCopyConfirmation(envelope.getCopyConfirmation()));
             case CHUNK_READ -> logServer.receiveChunkRead(peer, envelope);
             case SALVAGE_READ -> new SalvageServer(context).receiveRead(peer, envelope);
             case SNAPSHOT_READ -> snapshotServer.receive(peer, envelope);

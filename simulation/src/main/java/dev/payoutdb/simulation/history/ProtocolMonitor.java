@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.CoordinatorRequest;
+import dev.payoutdb.core.proto.CopyConfirmation;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.FetchReply;
@@ -13,7 +14,6 @@ import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
-import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppendReply;
@@ -187,15 +187,13 @@ public final class ProtocolMonitor {
                         .recordReport(
                                 envelope.getFollowerReport(), world.scheduler().getNowNanos());
             }
-            case PRIMARY_ANNOUNCEMENT -> {
-                PrimaryAnnouncement announcement = envelope.getPrimaryAnnouncement();
-                if (announcement.hasCopyConfirmation()) {
-                    getCopiedChunks(packet.destination())
-                            .checkConfirmation(
-                                    source,
-                                    announcement.getCopyConfirmation().getDurable(),
-                                    nanos -> witnessReplies.get(shard).wasSealed(announcement.getEpoch(), nanos));
-                }
+            case COPY_CONFIRMATION -> {
+                CopyConfirmation confirmation = envelope.getCopyConfirmation();
+                getCopiedChunks(packet.destination())
+                        .checkConfirmation(
+                                source,
+                                confirmation.getDurable(),
+                                nanos -> witnessReplies.get(shard).wasSealed(confirmation.getEpoch(), nanos));
             }
             case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {

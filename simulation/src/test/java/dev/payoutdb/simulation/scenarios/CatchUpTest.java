@@ -239,7 +239,7 @@ class CatchUpTest extends Scenario {
     void listsWhatWasCaughtUpInAWrongSuspicionAndNeverConfirmed(long seed) {
         start(seed);
         List<String> keys = new ArrayList<>(writeGap());
-        network.dropPackets(CatchUpTest::isCopyConfirmation);
+        network.dropPackets(matchTo(standby, MessageCase.COPY_CONFIRMATION));
         suspectWrongly(keys.getLast());
         keys.add(writePayout());
         assertThat(countPayoutsAtRisk()).isEqualTo(keys.size());
@@ -291,10 +291,6 @@ class CatchUpTest extends Scenario {
         reports.remove();
         runUntil("the standby reports", () -> !status.get().getLacksStandbyReport());
         runUntil("nothing is at risk", () -> status.get().getPayoutsAtRisk() == 0);
-    }
-
-    private static boolean isCopyConfirmation(Packet packet) {
-        return packet.envelope().getPrimaryAnnouncement().hasCopyConfirmation();
     }
 
     private long countPayoutsAtRisk() {

@@ -126,11 +126,9 @@ public final class FollowerTracker {
     public void confirmCopy(String follower, FollowerReport report) {
         CopyConfirmation.Builder confirmation = CopyConfirmation.newBuilder()
                 .setIncarnation(report.getIncarnation())
-                .setDurable(report.getDurable());
-        context.send(
-                follower,
-                context.createMessage()
-                        .setPrimaryAnnouncement(createAnnouncement().setCopyConfirmation(confirmation)));
+                .setDurable(report.getDurable())
+                .setEpoch(leadership.getEpoch());
+        context.send(follower, context.createMessage().setCopyConfirmation(confirmation));
     }
 
     private void sendAnnouncement(String follower, PrimaryAnnouncement.Builder announcement) {
