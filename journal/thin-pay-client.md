@@ -33,4 +33,5 @@ The tests of one class share a cluster, and each has its own prefix.
 - I expected one of two concurrent corrections to be refused at its seal. Both can be admitted, because neither has a payout yet. The account's shard then rejects the second replacement of each wage.
 - The server's normal form of a key does not undo a wrong encoding, a date's serial number or rounding to 15 digits, which the old client guessed. Such a key is refused within its run, within the window, and for a repeated period, but not otherwise.
 
-A reproduction script that expected a refusal for an old reason keeps its checks. Only its set-up was changed, where that paid equal wages to one destination.
+Two reproduction scripts of earlier releases kill one of two shards, and demand that the other's rows are paid. The shard that they kill is now the home shard, without which no file is admitted, with or without a run.
+That is the price of the check. Their copies kill the other shard, and keep every assertion.

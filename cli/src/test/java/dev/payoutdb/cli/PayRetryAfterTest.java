@@ -75,7 +75,8 @@ class PayRetryAfterTest {
             assertThat(Duration.ofNanos(sealTimesNanos.getLast() - sealTimesNanos.getFirst()))
                     .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
         } else {
-            assertThat(run.expectExit(6).errorOutput()).contains("overloaded");
+            assertThat(run.expectExit(6).errorOutput()).contains("overloaded", "Nothing was sent");
+            assertThat(run.output()).contains("0 new", "1 unsent");
         }
     }
 

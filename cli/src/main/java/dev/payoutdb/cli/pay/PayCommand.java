@@ -164,10 +164,21 @@ public final class PayCommand extends ClientCommand {
             return printDryRun(
                     payroll, problems, "No cluster is named, so the file was not compared with earlier ones.");
         }
-        storedKeys.resolveMarkedKeys(payroll);
         NamedRuns namedRuns = new NamedRuns(client, retrier, options, terminal);
-        namedRuns.prepareRuns();
-        FileAdmission.Refusal refusal = new FileAdmission(client, retrier, payroll, options, terminal).admitFile();
+        FileAdmission.Refusal refusal;
+        try {
+            storedKeys.resolveMarkedKeys(payroll);
+            namedRuns.prepareRuns();
+            refusal = new FileAdmission(client, retrier, payroll, options, terminal).admitFile();
+        } catch (PayoutdbException.UnavailableException error) {
+            createReport(payroll, problems).print(RowResults.createUnsentTotals(payroll.getTotals()), List.of());
+            terminal.printNote(
+                    "error: The file could not be checked (%s: %s). Nothing was sent. Run the same command again."
+                            .formatted(
+                                    error.getProblem().code(),
+                                    error.getProblem().detail()));
+            return ExitCodes.UNAVAILABLE;
+        }
         if (refusal != null) {
             FindingAdvice advice = new FindingAdvice(refusal, options.correctedRunIds);
             advice.addProblems(payroll, problems);

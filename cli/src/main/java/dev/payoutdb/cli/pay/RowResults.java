@@ -194,6 +194,15 @@ final class RowResults implements Closeable {
 
     /** Returns the sums by the result's name, and then by currency. */
     synchronized Map<String, Map<String, Sum>> getTotals() {
+        return nameTotals(totals);
+    }
+
+    /** Returns the sums of a file of which no row was submitted, as {@link #getTotals} would. */
+    static Map<String, Map<String, Sum>> createUnsentTotals(Map<String, Sum> sums) {
+        return nameTotals(Map.of(RowResult.UNSENT, sums));
+    }
+
+    private static Map<String, Map<String, Sum>> nameTotals(Map<RowResult, Map<String, Sum>> totals) {
         Map<String, Map<String, Sum>> totalsByName = new LinkedHashMap<>();
         for (RowResult result : RowResult.values()) {
             totalsByName.put(result.toString(), totals.getOrDefault(result, Map.of()));
