@@ -102,9 +102,13 @@ class CompatibilityIT extends AbstractClusterTest {
         return payout.required("idempotency_key").asText();
     }
 
-    /** A later release may add fields. */
+    /** A later release may add fields, also to a nested object. */
     private static void assertHasFields(JsonNode actual, JsonNode expected) {
-        assertThat(actual.properties()).containsAll(expected.properties());
+        if (expected.isObject()) {
+            expected.properties().forEach(field -> assertHasFields(actual.required(field.getKey()), field.getValue()));
+        } else {
+            assertThat(actual).isEqualTo(expected);
+        }
     }
 
     private static void assertKeyIsClaimed(ClusterApi api, JsonNode payout) {

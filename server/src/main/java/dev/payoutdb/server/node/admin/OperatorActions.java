@@ -9,7 +9,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.BankWaivers;
@@ -64,7 +64,7 @@ public final class OperatorActions {
             return false;
         }
         OperatorAction action = list.getActions(index);
-        StoredPayout payout = state.findPayout(
+        StoredPayoutOrBuilder payout = state.findPayoutView(
                 switch (action.getActionCase()) {
                     case RESOLVE -> action.getResolve().getIdempotencyKey();
                     case SETTLE_CONFLICT -> action.getSettleConflict().getIdempotencyKey();

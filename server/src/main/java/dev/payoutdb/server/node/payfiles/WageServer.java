@@ -120,8 +120,7 @@ public final class WageServer {
         result.setFound(true);
         if (lookup.getSubject() == Subject.CHAIN) {
             StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, payout);
-            ReplacementRules.findRefusal(
-                            state, state.getPayout(last.getEvidence().getIdempotencyKey()), lookup.getReplacementKey())
+            ReplacementRules.findRefusal(state, last, lookup.getReplacementKey())
                     .ifPresent(result::setRefusal);
             StoredPayoutOrBuilder member = last;
             while (member != null && result.getChainCount() < MAX_CHAIN_LENGTH) {

@@ -149,7 +149,7 @@ public final class ClaimScanServer {
         for (String key : page.keysByClaimShard.get(claimShard)) {
             reply.addClaims(KeyClaim.newBuilder()
                     .setIdempotencyKey(key)
-                    .setAccountId(state.getPayout(key).getEvidence().getAccountId()));
+                    .setAccountId(state.getPayoutView(key).getEvidence().getAccountId()));
         }
         context.send(scan.peer(), Protos.createReply(scan.request()).setClaimScanReply(reply));
     }

@@ -85,7 +85,7 @@ public final class PayoutAppender implements StateListener {
         if (request.getReplaces().isEmpty()) {
             return Optional.empty();
         }
-        StoredPayout original = findOriginal(request);
+        StoredPayoutOrBuilder original = findOriginal(request);
         if (original == null) {
             return Optional.of("This account has no payout with that key.");
         }
@@ -115,15 +115,15 @@ public final class PayoutAppender implements StateListener {
 
     /** Returns the payout that {@code replacement} names, if it is of the same account. */
     @Nullable
-    StoredPayout findOriginal(PayoutRequest replacement) {
-        StoredPayout original = state.findPayout(replacement.getReplaces());
+    StoredPayoutOrBuilder findOriginal(PayoutRequest replacement) {
+        StoredPayoutOrBuilder original = state.findPayoutView(replacement.getReplaces());
         return original != null && original.getEvidence().getAccountId().equals(replacement.getAccountId())
                 ? original
                 : null;
     }
 
     /** A replacement that preceded the cancellation of its original's pay run was stopped, and one that followed it is paid. */
-    private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayout original) {
+    private Optional<String> findAmbiguousPayRun(PayoutSubmission submission, StoredPayoutOrBuilder original) {
         if (state.getLedgers().isWithheld(submission.request().getIdempotencyKey())
                 || !submission.payRunId().isEmpty()) {
             return Optional.empty();
@@ -203,7 +203,7 @@ public final class PayoutAppender implements StateListener {
     /** A replacement without a pay run joins that of its original, so that the run can become fully paid. */
     private String selectPayRun(PayoutSubmission submission) {
         String replacedKey = submission.request().getReplaces();
-        StoredPayout original = replacedKey.isEmpty() ? null : state.findPayout(replacedKey);
+        StoredPayoutOrBuilder original = replacedKey.isEmpty() ? null : state.findPayoutView(replacedKey);
         if (original == null || !submission.payRunId().isEmpty()) {
             return submission.payRunId();
         }

@@ -61,6 +61,8 @@ class LedgerRangeTest {
         assertThat(entry.getLedgersList()).containsExactly(LedgerRanges.createMembership(2, 302));
         assertThat(entry.getGapStatus()).isEqualTo(GapStatus.RECOVERED);
         assertThat(entry.getVersion()).isEqualTo(getPosition());
+        // An operator's action names the version that was shown.
+        assertThat(state.getVersion(state.getPayoutView("key-300"))).isEqualTo(getPosition());
     }
 
     @Test
