@@ -68,4 +68,5 @@ The bank drops out in one place, the list of banks since a position, and only fo
 The ledger becomes incomplete, because old disks can no longer be ruled out. The waiver cannot protect a key that the shard has lost and the bank has paid. The command says so, and no
 salvaged payout of that shard is offered as payable.
 
-The outside check scripts that force a failover after the loss of east now pass `--lost-witness` for its three witnesses. Their checks are unchanged.
+The outside check scripts that force a failover after the loss of east now pass `--lost-witness` for its three witnesses. One that repeated
+one wage in ten pay runs now varies the amount. Their checks are unchanged.

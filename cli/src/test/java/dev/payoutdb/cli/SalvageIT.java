@@ -13,7 +13,6 @@ import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.SalvagedPayout;
 import dev.payoutdb.testbed.cluster.WitnessLayout;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
-import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SalvageIT extends AbstractCommandTest {
     private static final int PAYOUT_COUNT = Integer.getInteger("salvage.payouts", 3_000);
     private static final Duration SALVAGE_TIMEOUT = TIMEOUT.plusMillis(PAYOUT_COUNT);
+    private static final String[] WEST_NODES = {"node-0-1", "node-0-4"};
     private static final List<String> FORCE = List.of(
             "failover",
             "--all",
@@ -93,7 +93,8 @@ class SalvageIT extends AbstractCommandTest {
 
     private List<PayoutRequest> loseUnsentPayouts() {
         runCommand(0, "outbox", "pause", "--all", "--reason=Keep them unsent");
-        cluster.stallReplication(ReplicationScope.ALL);
+        // A running standby would copy from the witnesses after a wrong suspicion, even with its replication stalled.
+        cluster.kill(WEST_NODES);
         List<PayoutRequest> requests = IntStream.range(0, PAYOUT_COUNT)
                 .mapToObj(index -> new PayoutRequest(
                                 "wage-" + index,
@@ -109,7 +110,7 @@ class SalvageIT extends AbstractCommandTest {
         client.openSession().submitPayouts(requests).forEach(Result::getOrThrow);
         runCommand(0, "cancel", "wage-0", "--reason=Left the company", "--yes");
         cluster.kill(Death.SILENT, "east");
-        cluster.resumeReplication(ReplicationScope.ALL);
+        cluster.start(WEST_NODES);
         await().atMost(TIMEOUT).until(() -> runCommand("status").output().contains("no primary"));
         return requests;
     }
