@@ -807,6 +807,8 @@ paths:
       description: >-
         Lets the value in the witnesses' topology files replace the one in force. The condition
         `configuration_unconfirmed` names the field and the value. Omit `value` to confirm a field's removal.
+        The field `bank_identity`, with a provider's URL, accepts the server at that URL as the bank. The field `refusals`, with
+        `trusted`, lets refused payouts be sent again after a restore.
       parameters:
         - $ref: '#/components/parameters/Shard'
         - $ref: '#/components/parameters/SessionToken'

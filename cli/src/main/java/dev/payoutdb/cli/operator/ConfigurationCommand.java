@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 /** Confirms the values that differ after a forced failover or a restore. */
 @Command(
         name = "configuration",
-        description = "Confirm a topology value after a forced failover or a restore.",
+        description = "Confirm a topology value after a forced failover or a restore, or a statement about the bank.",
         subcommands = ConfigurationCommand.ConfirmCommand.class)
 public final class ConfigurationCommand {
     private ConfigurationCommand() {}

@@ -16,6 +16,9 @@ public final class BankState {
             .setValue("trusted")
             .build();
 
+    /** A restore under earlier rules may be years old, and must not stop the first refused payout after the upgrade. */
+    private static final int FIRST_RULES_VERSION = 6;
+
     private BankState() {}
 
     /** Returns the identity that the bank of {@code provider} must prove at each of its URLs. */
@@ -34,7 +37,9 @@ public final class BankState {
     public static boolean awaitsRefusalsConfirmation(ShardState state) {
         long confirmedPosition = state.getHeader().getBank().getRefusalsConfirmedPosition();
         return state.getLedgers().getAll().stream()
-                .anyMatch(ledger -> ledger.getStart().hasRestore() && ledger.getEndPosition() >= confirmedPosition);
+                .anyMatch(ledger -> ledger.getStart().hasRestore()
+                        && ledger.getStart().getRulesVersion() >= FIRST_RULES_VERSION
+                        && ledger.getEndPosition() >= confirmedPosition);
     }
 
     public static StoredBank applyUpdate(StoredBank bank, BankUpdate update) {
