@@ -48,12 +48,26 @@ Maven 3.8 resolves a sibling module only in a build that has compiled it, and ru
 
 ## After
 
-The whole schedule has not yet run on an idle machine.
+**The whole schedule has not yet run on an idle machine, so the goal is not shown.** These are runs of single phases:
+
+| Phase | Elapsed | CPU-seconds | Conditions |
+|---|---|---|---|
+| Build | 0:40 | 110 | Load average 65 |
+| Class archive | 0:35 | 30, and about 80 for its cluster | Load average 65 |
+| Unit tests | 8:47 | 1,270 | 4 processors, load average 200 |
+| Simulation | About 3:40 | About 7,000 | Extrapolated from the scripted tests and 1,000 seeds |
+| Cluster tests, 225 of them | 14:50 | 13,800 | Load average 180 to 360, with about half of the machine. Idle clusters use CPU time, so a slower run costs more. |
+
+These suggest 0:35 for the build, 4:40 for the second step, and 5 to 7 minutes for the cluster tests: 10 to 12 minutes in all.
+The margin is small, and the sum of CPU time is the limit. The next gains are fewer cluster starts, and cheaper idle clusters.
+
+In that cluster run, 18 tests failed. Most found real faults of that commit or of its tests. Three got a smaller gap than they had stalled, after heartbeats that took 0.8 s, and one switched over to a standby that had not caught up, which it now waits for.
 
 ## What went wrong
 
 - **The first version ran no cluster test of `testbed`, and said nothing.** `grep -L` exits with 1 if no file matches, which ended the list of classes after those of `cli`. Only the total, 68 tests, showed it.
   Each phase now checks that every class is in a report.
+- The summary crashed on a failure whose message had more than 100,000 escaped characters, which is a default limit of the JDK's XML parser.
 - The simulation's JVM grew to 16 GiB with the default heap limit. Every test JVM now has a limit.
 - I expected the cluster tests to wait most of the time. They are bound by CPU time: a cluster has 18 JVMs, and uses about one processor even when it has no work.
 - A warning in `core` ended the lint of every module. After a failure, `bin/test` now compiles again without `-Werror`, to list all warnings.

@@ -24,10 +24,12 @@ record TestResult(String name, Outcome outcome, String detail) {
 
     static List<TestResult> readReport(Path file) throws IOException {
         try {
-            NodeList testCases = DocumentBuilderFactory.newInstance()
-                    .newDocumentBuilder()
-                    .parse(file.toFile())
-                    .getElementsByTagName("testcase");
+            DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultInstance();
+            // Each escaped character of a failure's message counts toward these limits of 100,000.
+            factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", "0");
+            factory.setAttribute("jdk.xml.totalEntitySizeLimit", "0");
+            NodeList testCases =
+                    factory.newDocumentBuilder().parse(file.toFile()).getElementsByTagName("testcase");
             return IntStream.range(0, testCases.getLength())
                     .mapToObj(index -> parseTestCase((Element) testCases.item(index)))
                     .toList();

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 public final class TestSummary {
     private static final int MAX_DETAILED_FAILURES = 20;
     private static final int MAX_DETAIL_LINES = 60;
+    private static final int MAX_LINE_LENGTH = 2_000;
 
     private final List<TestResult> results = new ArrayList<>();
 
@@ -39,7 +40,10 @@ public final class TestSummary {
         List<TestResult> failures = getResults(Outcome.FAILED);
         for (TestResult failure : failures.subList(0, Math.min(failures.size(), MAX_DETAILED_FAILURES))) {
             output.printf("%n--- %s%n", failure.name());
-            failure.detail().lines().limit(MAX_DETAIL_LINES).forEach(output::println);
+            failure.detail()
+                    .lines()
+                    .limit(MAX_DETAIL_LINES)
+                    .forEach(line -> output.println(line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH))));
         }
         output.println();
         for (TestResult skip : getResults(Outcome.SKIPPED)) {

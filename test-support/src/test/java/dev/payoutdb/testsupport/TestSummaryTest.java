@@ -51,6 +51,15 @@ class TestSummaryTest {
     }
 
     @Test
+    void shortensAHugeFailureMessage() throws IOException {
+        writeReport(
+                "first",
+                "<testcase classname='A' name='fails'><failure>%s</failure></testcase>"
+                        .formatted("&quot;".repeat(200_000)));
+        assertThat(printSummary()).contains("FAILED A#fails").hasSizeLessThan(3_000);
+    }
+
+    @Test
     void rejectsATruncatedReport() throws IOException {
         writeReport("first", "<testcase");
         assertThatIOException().isThrownBy(() -> new TestSummary(directory)).withMessageContaining("TEST-first.xml");

@@ -399,11 +399,14 @@ abstract class OperatorCases {
 
     private void switchOverToEast(int shard) {
         String target = LocalCluster.getNodeName(shard, 0);
+        // A switchover to a standby that has not caught up is refused.
         awaitCluster()
-                .until(() -> operator.getJson("/v1/shards/" + shard)
-                        .get("standby")
-                        .asText()
-                        .equals(target));
+                .until(
+                        () -> operator.getJson("/v1/shards/" + shard),
+                        status -> status.get("standby").asText().equals(target)
+                                && Set.copyOf(status.findValuesAsText("applied_position"))
+                                                .size()
+                                        == 1);
         JsonNode promotion = operator.post(
                         "/v1/shards/" + shard + "/switchover",
                         Map.of("expected_epoch", getEpoch(shard), "reason", "Failback"))
