@@ -24,6 +24,24 @@ so a kill at any step needs no recovery code. A test stops a client after each s
 | `submitPayouts` | It declares a run only if its rows span several requests. Otherwise the router's implicit file is the same check in one commit. | Declaring every run adds three round trips for each employer of a batch. It is also weaker for a program that calls once for each chunk, because an implicit file's finding blocks the run's later chunks. |
 | An invalid row in `submitPayouts` | It is left out of the file, and gets its own error. | Failing the run would break the documented result for each item. |
 
+## Cost
+
+The target was at most 1.3 times the time of 0.6.1 on one shard. Both releases ran at the same time, each with its cluster and client on 2 cores, with the outbox paused. The machine had a load average of 150 to 300.
+CPU time is that of all processes. The large file ran once, so its ratio of 1.28 is within noise of the limit. The newer build also has every other change of its release.
+
+| File | 0.6.1 | Now | CPU time before and now |
+|---|---|---|---|
+| 10 rows | 4.0, 4.9 and 4.9 s | 3.0, 3.9 and 4.7 s | |
+| 10 rows again | 4.0, 4.5 and 5.0 s | 3.0, 3.4 and 4.3 s | |
+| 2 million rows | 663 s | 846 s | 1,195 s and 1,443 s |
+| 2 million rows again | 361 s | 378 s | 474 s and 486 s |
+
+The first run uploads for about 40 s and compares for about 165 s, which is close to the 170 s of the old client's checks. The rest of the difference is in the submissions, which went from 4,100 to about 3,200 rows/s.
+A rerun compares for 150 s although it knows every row, so a digest of the whole file could save that. The home shard's share on four shards is not measured.
+
+A correction of 30,000 stopped rows took 39 s, against 10 s for the first file, whose outbox was paused. I suspected a scan of an account with 100,000 payouts, and a profile showed none.
+A replacement needs two rounds at its shard, and parsed its original several times. Two earlier runs took 87 s and 152 s while three clusters shared four cores, and the second had failovers.
+
 ## What the acceptance tests found
 
 The old tests paid every worker at one bank account, so nearly all of them became repetitions. They were rewritten with a destination for each worker, and now assert what each worker nets.
