@@ -1871,7 +1871,7 @@ components:
         kind:
           description: >-
             `repeated_wage`: an earlier row pays this wage to this destination. `changed_run`: the key is new to a run that has
-            others. `respelled_key`: an earlier row has this destination and another spelling of this key. `cancelled_run`: an open
+            others, or with `add_rows` belongs to another run. `respelled_key`: an earlier row has this destination and another spelling of this key. `cancelled_run`: an open
             cancelled run has this destination or is in `corrects`, and the row corrects none of its rows. `too_late`: the row corrects a wage that is paid or
             may still be. Only `too_late` cannot be confirmed.
           type: string

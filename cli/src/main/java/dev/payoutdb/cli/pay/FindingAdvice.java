@@ -64,7 +64,7 @@ final class FindingAdvice {
                         ? "The file has a wage twice. Remove one row, or if both are owed, give them different values in a column named split."
                         : "To finish or check an earlier file, pay it with its first keys and run ID. If the wages are new, state each run's --period and --run-type.";
             case CHANGED_RUN ->
-                "If a spreadsheet has rewritten the IDs, pay the original file. If the rows are new, pass --add-rows.";
+                "If a spreadsheet has rewritten the IDs, pay the original file. If the rows are new, pass --add-rows. Remove a row whose key belongs to another run.";
             case RESPELLED_KEY ->
                 "A spreadsheet may have rewritten the keys or the account IDs, so pay the original file. If the rows are new, pass --allow-similar-keys.";
             case CANCELLED_RUN ->

@@ -37,7 +37,11 @@ public final class PayFileTexts {
         return switch (finding.getKind()) {
             case REPEATED_WAGE, UNRECOGNIZED ->
                 "%s may repeat the wage that goes to the same destination as %s.".formatted(key, earlier);
-            case CHANGED_RUN -> "%s is new to a pay run that already has other keys.".formatted(key);
+            case CHANGED_RUN ->
+                finding.hasEarlier()
+                        ? "%s belongs to the pay run %s, so this run can neither count nor cancel it. Remove the row."
+                                .formatted(key, finding.getEarlierPayRunId())
+                        : "%s is new to a pay run that already has other keys.".formatted(key);
             case RESPELLED_KEY ->
                 "%s has the destination, and another spelling of the key, of %s.".formatted(key, earlier);
             case CANCELLED_RUN ->

@@ -96,6 +96,21 @@ class PayFileTest extends PayFileScenario {
     }
 
     @Test
+    void refusesToAddAKeyOfAnotherRun() {
+        startPayroll(1);
+        pay(declareRun("january"), ANN);
+        pay(declareRun("bonus"), BOB);
+
+        for (Wage wage : List.of(ANN, ANN.withAmount(1))) {
+            Outcome outcome = runClient(createClient(
+                    declareRun("bonus").setAddRows(true), List.of(wage.createRow("bonus", ANN.deriveKey("january")))));
+
+            assertFindings(outcome, Kind.CHANGED_RUN);
+            assertThat(outcome.reply().getFindings(0).getEarlierPayRunId()).isEqualTo("january");
+        }
+    }
+
+    @Test
     void refusesARespelledKeyAtAnyAmountDespiteTheWaivers() {
         startPayroll(1);
         pay(declareRun("january"), ANN.withAccountId("00417"));

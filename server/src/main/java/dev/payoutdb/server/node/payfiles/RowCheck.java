@@ -187,8 +187,11 @@ final class RowCheck {
         isDeclaredInRun = isInRun && index.isDeclared(manifest, payRunId);
         Optional<WageClaim> admitted = index.findAdmitted(manifest, row);
         isKnown = admitted.isPresent();
-        if (admitted.isPresent()) {
+        if (isKnown) {
             collisions.clear();
+        }
+        findKeyOfOtherRun(sameKeyClaims);
+        if (admitted.isPresent()) {
             claim = admitted.get().toBuilder()
                     .setFileNumber(claim.getFileNumber())
                     .setAttempt(claim.getAttempt())
@@ -206,6 +209,18 @@ final class RowCheck {
         }
         findUnexpectedRow();
         index.addWage(candidates, claim);
+    }
+
+    /** The run could neither count nor cancel that key's payout, so adding the row would leave it incomplete for good. */
+    private void findKeyOfOtherRun(List<WageClaim> sameKeyClaims) {
+        if (getDeclaration().getAddRows() && attempt.getRun().getKeyCount() > 0 && !isInRun) {
+            addCollision(
+                    Kind.CHANGED_RUN,
+                    sameKeyClaims.stream()
+                            .filter(other ->
+                                    !isOwn(other) && !book.getPayRunId(other).isEmpty())
+                            .toList());
+        }
     }
 
     private void findCollisions(Candidates candidates) {
@@ -354,10 +369,12 @@ final class RowCheck {
         return lookups.build();
     }
 
-    /** A key that has a payout cannot pay again, and a key in the run's manifest is not new to it. */
+    /** A key that has a payout cannot pay again, and a key in the run's manifest is not new to it. Neither frees a key of another run. */
     void receiveKeyResult(Lookup lookup, WageReply.Result result) {
         if (result.getFound()) {
-            collisions.removeIf(collision -> lookup.getSubject() == Subject.PAYOUT || isChangedRun(collision));
+            collisions.removeIf(collision -> isChangedRun(collision)
+                    ? !collision.finding().hasEarlier()
+                    : lookup.getSubject() == Subject.PAYOUT);
         }
     }
 

@@ -131,7 +131,9 @@ final class SealTally {
     /** Records the counts and the confirmation in {@code file}. It may be called once. */
     void writeResult(StoredPayFile.Builder file, StoredRunFiles run) {
         // A run without a declared file may be the stored part of this one.
-        boolean ignoresChangedRun = run.getDeclaredKeyCount() == 0 && hasEveryKey(run);
+        boolean ignoresChangedRun = run.getDeclaredKeyCount() == 0
+                && hasEveryKey(run)
+                && !file.getDeclaration().getAddRows();
         PayFileDeclaration declared = file.getDeclaration();
         Hasher confirmation = Hashing.sha256()
                 .newHasher()
