@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
@@ -72,6 +73,19 @@ class PayFileCorrectionTest extends PayFileScenario {
         cancelRun("retry");
 
         assertFindings(tryPay(declareRun("retry"), ANN.withAmount(1), BOB), Kind.REPEATED_WAGE);
+    }
+
+    @Test
+    void indexesACancelledRowThatAnotherRunsFileAdmitted() {
+        startPayroll(1);
+        admit(declareRun("draft"), ANN);
+        List<PayoutSubmission> rows = List.of(ANN.createRow("january", ANN.deriveKey("draft")));
+        this.<List<Result<WrittenPayout>>>awaitResult(
+                onResults -> createSession().submitFileRows(rows, false, onResults));
+        assertPaymentCount(1, ANN);
+        cancelRun("january");
+
+        assertFindings(tryPay(declareRun("v2"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
     }
 
     @Test

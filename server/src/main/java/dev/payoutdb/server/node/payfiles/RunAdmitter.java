@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -77,13 +78,18 @@ final class RunAdmitter {
         });
     }
 
+    /** Returns whether a file of this run has the row. One that only another run has must join this one, or its cancellation would miss it. */
     private boolean matchRow(int index) {
         WageClaim row = run.getRows(index);
-        Optional<WageClaim> admitted =
-                home.index().findAdmitted(home.index().readManifest(row.getIdempotencyKey()), row);
+        Claims manifest = home.index().readManifest(row.getIdempotencyKey());
+        Optional<WageClaim> admitted = home.index().findAdmitted(manifest, row);
         admitted.filter(claim -> !claim.getReplaces().equals(row.getReplaces()))
                 .ifPresent(claim -> result.putReplacesByIndex(index, claim.getReplaces()));
-        return admitted.isPresent();
+        return admitted.isPresent()
+                && home.index()
+                        .streamRunClaims(manifest, run.getPayRunId())
+                        .findAny()
+                        .isPresent();
     }
 
     private void sealUnknownRows() {
