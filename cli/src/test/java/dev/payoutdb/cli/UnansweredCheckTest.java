@@ -13,9 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A check that gets no answer at first still decides what a command may send. */
 class UnansweredCheckTest {
-    private static final String PAYOUT = """
-            {"payout": {"idempotency_key": "%s", "account_id": "w1", "amount_minor": 100, "currency": "USD", "version": 9, %s}}""";
-
     @TempDir
     Path directory;
 
@@ -32,7 +29,8 @@ class UnansweredCheckTest {
             }
             return readItems.add(item.asText())
                     ? ScriptedRouter.UNAVAILABLE
-                    : PAYOUT.formatted(
+                    : """
+            {"payout": {"idempotency_key": "%s", "account_id": "w1", "amount_minor": 100, "currency": "USD", "version": 9, %s}}""".formatted(
                             "k1", "\"state\": \"cancelled\", \"cancellation\": {\"actor\": \"a\", \"reason\": \"r\"}");
         });
 

@@ -28,10 +28,10 @@ import java.util.stream.Stream;
 
 /** Answers a {@link SalvageRead}. Witnesses and nodes both serve it, and keep no state between two pages. */
 public final class SalvageParts {
-    /** One page is parsed and appended in one task of each event loop. */
     /** Each page costs a round trip between regions, while the source's node stays out and the list is refused. */
     private static final int MIN_PAGE_BYTES = 4 << 10;
 
+    /** One page is parsed and appended in one task of each event loop. */
     private static final int MAX_PAGE_BYTES = 256 << 10;
 
     /** The positions {@code (afterPosition, endPosition]} of a log or a state. {@code pageReader} gets the position to continue after. */

@@ -24,8 +24,6 @@ final class SocketBank implements AutoCloseable {
     /** The answer to {@code Expect: 100-continue}. */
     volatile int expectationStatus = 100;
 
-    /** Delays the replies to {@code GET} requests. */
-
     /** The raw replies to the next requests with a body. */
     final Queue<String> scriptedReplies = new ConcurrentLinkedQueue<>();
 

@@ -13,6 +13,7 @@ public final class StateLayout {
     public static final int FORMAT_VERSION = 5;
 
     /** Sorts after every table, so that it completes a snapshot. */
+    @SuppressWarnings("MutablePublicArray") // The store takes keys as arrays, and changes none.
     public static final byte[] HEADER_KEY = {'z'};
 
     public static final char ACCOUNT_PREFIX = 'a';
