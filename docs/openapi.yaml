@@ -1861,7 +1861,7 @@ components:
         pay_run_id: {type: [string, 'null']}
         state: {type: string, enum: [open, comparing, admitted, passed, refused]}
         row_count: {$ref: '#/components/schemas/Count', description: The uploaded rows.}
-        known_row_count: {$ref: '#/components/schemas/Count', description: The rows that an earlier admitted file has too.}
+        known_row_count: {$ref: '#/components/schemas/Count', description: The rows that an earlier admitted file of the run has too.}
         correction_count: {$ref: '#/components/schemas/Count', description: The new rows that correct a row of a run in `corrects`.}
         finding_count: {$ref: '#/components/schemas/Count', description: 'In an admitted file, the confirmed findings.'}
     Finding:

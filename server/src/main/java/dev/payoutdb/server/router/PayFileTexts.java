@@ -48,8 +48,9 @@ public final class PayFileTexts {
                 !finding.hasEarlier()
                         ? "%s has the account and the split of no row in the corrected pay run %s."
                                 .formatted(key, finding.getEarlierPayRunId())
-                        : "%s may be a wage of a cancelled pay run, and replaces none: compare it with %s."
-                                .formatted(key, earlier);
+                        : "%s may be a wage of a cancelled pay run, and replaces none: compare it with %s. %s"
+                                .formatted(key, earlier, finding.getCause())
+                                .strip();
             case TOO_LATE -> "%s cannot correct %s. %s".formatted(key, earlier, finding.getCause());
         };
     }

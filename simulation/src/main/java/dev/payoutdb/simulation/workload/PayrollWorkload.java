@@ -106,7 +106,10 @@ public final class PayrollWorkload {
                 correctRun(payroll, payroll.wages, isTrafficOn);
             }
             if (random.nextBoolean()) {
-                sendFile(payroll.versions.getFirst());
+                sendFile(
+                        random.nextBoolean()
+                                ? payroll.versions.getFirst()
+                                : moveToOtherRun(payroll.versions.getFirst()));
             }
         } else if (random.drawChance(0.2)) {
             cancelRun(payroll);
@@ -172,6 +175,16 @@ public final class PayrollWorkload {
             rows.add(new PayoutSubmission(request, payRunId, ""));
         }
         return new PayFile(declaration.build(), rows);
+    }
+
+    /** Returns the file with the same keys, and another run ID. */
+    private static PayFile moveToOtherRun(PayFile file) {
+        String payRunId = file.declaration().getPayRunId() + "-again";
+        return new PayFile(
+                file.declaration().toBuilder().setPayRunId(payRunId).build(),
+                file.rows().stream()
+                        .map(row -> new PayoutSubmission(row.request(), payRunId, ""))
+                        .toList());
     }
 
     private void sendFile(PayFile file) {

@@ -3,7 +3,10 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayPeriod.RunType;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -86,6 +89,85 @@ class PayFileCorrectionTest extends PayFileScenario {
         cancelRun("january");
 
         assertFindings(tryPay(declareRun("v2"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
+    }
+
+    @Test
+    void refusesTheUnusedKeysOfACorrectedRunInAnyOtherFile() {
+        startPayroll(1);
+        admit(declareRun("january"), BOB);
+        cancelRun("january");
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+        closeRun("january", "v2");
+        advanceClocks(10 * DAY_MS);
+
+        for (PayFileDeclaration.Builder declaration :
+                List.of(declareRun("again"), declareRun(""), declareCorrection("v3", "january"))) {
+            assertFindings(
+                    runClient(createClient(
+                            declaration, List.of(BOB.createRow(declaration.getPayRunId(), BOB.deriveKey("january"))))),
+                    Kind.CANCELLED_RUN);
+        }
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void asksAboutTheCorrectionOfAnUnusedKeyThatAnotherFileCanStillPay() {
+        startPayroll(1);
+        admit(declareRun("january"), BOB);
+        runClient(createClient(declareRun("again"), List.of(BOB.createRow("again", BOB.deriveKey("january"))))
+                .killAfterRows(0));
+        cancelRun("january");
+
+        assertFindings(tryPay(declareCorrection("v2", "january"), BOB.withAmount(2)), Kind.CANCELLED_RUN);
+    }
+
+    @Test
+    void replaysACorrectionUnderAnotherRun() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+        pay(declareCorrection("v2", "january"), BOB);
+
+        List<Result<WrittenPayout>> results = awaitResult(onResults ->
+                createSession().submitFileRows(List.of(BOB.createRow("other", BOB.deriveKey("v2"))), true, onResults));
+
+        assertThat(Results.findValue(results.getFirst()).orElseThrow().replayed())
+                .isTrue();
+    }
+
+    @Test
+    void tellsTheEqualRowsOfAnAccountApartByTheirDestinations() {
+        startPayroll(1);
+        Wage savings = BOB.withAccountNumber("5550199");
+        List<PayoutSubmission> rows =
+                List.of(BOB.createRow("january", "checking"), savings.createRow("january", "savings"));
+        runClient(createClient(declareRun("january"), rows).killAfterRows(1));
+        assertPaymentCount(1, BOB);
+        cancelRun("january");
+
+        assertFindings(tryPay(declareCorrection("v2", "january"), BOB.withAmount(2)), Kind.TOO_LATE);
+        assertFindings(
+                tryPay(declareCorrection("v2", "january"), BOB.withAccountNumber("5550188")), Kind.CANCELLED_RUN);
+        pay(declareCorrection("v2", "january"), savings);
+        assertPaymentCount(1, BOB, savings);
+    }
+
+    @Test
+    void givesAReplacementThePeriodOfItsOriginal() {
+        startPayroll(1);
+        setOutboxesPaused(true);
+        pay(declareRun("monday", 1, 1, RunType.REGULAR), BOB);
+        pay(declareRun("tuesday", 2, 2, RunType.REGULAR), BOB);
+        operator.cancelPayout(OTHER_SHARD, BOB.deriveKey("monday"));
+        awaitState(BOB.deriveKey("monday"), PayoutState.CANCELLED);
+        setOutboxesPaused(false);
+
+        Outcome replacement = runClient(createClient(
+                declareRun(""), List.of(BOB.createRow("", "again").withReplaces(BOB.deriveKey("monday")))));
+
+        assertThat(replacement.countCommittedRows())
+                .as("committed rows of %s", replacement)
+                .isOne();
+        pay(declareRun("wednesday", 3, 3, RunType.REGULAR), BOB);
     }
 
     @Test

@@ -132,6 +132,19 @@ class PayFileRecoveryTest extends PayFileScenario {
     }
 
     @SeededTest
+    void asksAboutACorrectionOfAClosedRunWhoseFirstCorrectionHasNoLink(long seed) {
+        startLosingHomeRecords(seed);
+        cancelPartlyPaidRun("january", CYD, BOB);
+        write(createSession(), BOB.createRow("", "unlinked").request());
+        closeRun("january", "v2");
+
+        recoverHomeShard();
+        advanceClocks(10 * DAY_MS);
+
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB), Kind.CANCELLED_RUN);
+    }
+
+    @SeededTest
     void refusesADelayedWriteWhoseAdmissionIsLost(long seed) {
         startLosingHomeRecords(seed);
         String key = IntStream.iterate(0, number -> number + 1)

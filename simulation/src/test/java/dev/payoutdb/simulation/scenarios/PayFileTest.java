@@ -161,6 +161,16 @@ class PayFileTest extends PayFileScenario {
     }
 
     @Test
+    void appliesAPeriodThatOnlyARerunStates() {
+        startPayroll(1);
+        pay(declareRun("january"), ANN);
+        pay(declareRun("january", 1, 31, RunType.REGULAR), ANN);
+        advanceClocks(10 * DAY_MS);
+
+        assertFindings(tryPay(declareRun("again", 1, 31, RunType.REGULAR), ANN.withAmount(1)), Kind.REPEATED_WAGE);
+    }
+
+    @Test
     void findsEveryKindOfRepetitionAtASharedDestination() {
         startPayroll(1);
         Wage agency = CYD.withAccountId("agency");

@@ -94,6 +94,13 @@ final class ClaimIndex {
                 .findFirst();
     }
 
+    /** As {@link #findAdmitted}, among the files of {@code payRunId}, which is empty for those without a run. */
+    Optional<WageClaim> findAdmittedInRun(Claims manifest, WageClaim row, String payRunId) {
+        return streamRunClaims(manifest, payRunId)
+                .filter(claim -> WageClaims.matchesAdmitted(row, claim))
+                .reduce((_, newer) -> newer);
+    }
+
     /** Returns the admitted claims of {@code manifest} in the files of {@code payRunId}. */
     Stream<WageClaim> streamRunClaims(Claims manifest, String payRunId) {
         return manifest.live().stream()
@@ -152,7 +159,7 @@ final class ClaimIndex {
             book.putClaims(destination.key(), rebuildRow(destination).setHasOverflow(true));
         }
         List<Claims> terms = candidates.terms();
-        boolean collidesAtAnyAmount = CollisionRules.mayCollideAtAnyAmount(book.getFile(claim));
+        boolean collidesAtAnyAmount = CollisionRules.mayCollideAtAnyAmount(book, claim);
         terms.subList(0, terms.size() - (collidesAtAnyAmount ? 0 : 1)).forEach(term -> addToTerm(term, claim));
     }
 

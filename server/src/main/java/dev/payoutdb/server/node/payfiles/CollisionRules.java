@@ -17,8 +17,9 @@ final class CollisionRules {
     }
 
     /** @param isInWindow whether the two pay times are closer than {@code duplicate_window_ms} */
-    static boolean isRepeatedWage(
-            WageClaim row, StoredPayFile file, WageClaim earlier, StoredPayFile earlierFile, boolean isInWindow) {
+    static boolean isRepeatedWage(PayFileBook book, WageClaim row, WageClaim earlier, boolean isInWindow) {
+        StoredPayFile file = book.getFile(row);
+        StoredPayFile earlierFile = book.getFile(earlier);
         boolean hasEqualAmount = WageClaims.hasEqualAmount(row, earlier);
         boolean isEqualWithinRun = hasEqualAmount && row.getSplit().equals(earlier.getSplit());
         if (file.getId().equals(earlierFile.getId())) {
@@ -26,28 +27,30 @@ final class CollisionRules {
         }
         PayFileDeclaration declared = file.getDeclaration();
         PayFileDeclaration earlierDeclared = earlierFile.getDeclaration();
-        boolean hasPeriods = declared.hasPeriod() && earlierDeclared.hasPeriod();
+        PayPeriod period = book.findPeriod(row).orElse(null);
+        PayPeriod earlierPeriod =
+                period == null ? null : book.findPeriod(earlier).orElse(null);
         if (!declared.getPayRunId().isEmpty() && declared.getPayRunId().equals(earlierDeclared.getPayRunId())) {
-            return isEqualWithinRun && (hasPeriods || isInWindow);
+            return isEqualWithinRun && (earlierPeriod != null || isInWindow);
         }
         // The rest of a rebuilt claim's file may be lost, and with it every row that would show a repetition.
         if (earlierFile.getOrigin() == Origin.REBUILT && isInWindow) {
             return true;
         }
-        if (!hasPeriods) {
+        if (period == null || earlierPeriod == null) {
             return hasEqualAmount && isInWindow;
         }
-        PayPeriod period = declared.getPeriod();
-        PayPeriod earlierPeriod = earlierDeclared.getPeriod();
+
         return period.getRunType() == earlierPeriod.getRunType()
                 && period.getStartDay() <= earlierPeriod.getEndDay()
                 && earlierPeriod.getStartDay() <= period.getEndDay()
                 && (hasEqualAmount || period.getRunType() == RunType.REGULAR);
     }
 
-    static boolean mayCollideAtAnyAmount(StoredPayFile file) {
-        return file.getOrigin() == Origin.REBUILT
-                || (file.getDeclaration().hasPeriod()
-                        && file.getDeclaration().getPeriod().getRunType() == RunType.REGULAR);
+    static boolean mayCollideAtAnyAmount(PayFileBook book, WageClaim claim) {
+        return book.getFile(claim).getOrigin() == Origin.REBUILT
+                || book.findPeriod(claim)
+                        .filter(period -> period.getRunType() == RunType.REGULAR)
+                        .isPresent();
     }
 }

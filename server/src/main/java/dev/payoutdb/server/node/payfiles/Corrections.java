@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.WageClaimList;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Matches the rows of a corrected file with those of cancelled runs, by account and split. */
@@ -67,17 +68,14 @@ final class Corrections {
 
     /**
      * Returns the row that {@code claim} corrects in the first of {@code payRunIds} that has its account and split, and reserves it
-     * against the later rows of the same file. Among several, only an equal amount decides.
+     * against the later rows of the same file. Among several, the destination decides, and then the amount.
      */
     Optional<Match> reserveMatch(WageClaim claim, List<String> payRunIds) {
         for (String payRunId : payRunIds) {
             List<WageClaim> originals =
                     book.getClaims(getAccountKey(payRunId, claim)).getClaimsList();
             if (!originals.isEmpty()) {
-                List<WageClaim> candidates = originals.size() == 1
-                        ? originals
-                        : book.getClaims(getAmountKey(payRunId, claim)).getClaimsList();
-                return reserveFirst(claim, candidates, payRunId, false)
+                return reserveFirst(claim, selectCandidates(claim, payRunId, originals), payRunId, false)
                         .or(() -> Optional.of(new Match(originals.getFirst(), payRunId, true, false)));
             }
         }
@@ -91,6 +89,25 @@ final class Corrections {
                 List.of(WageClaim.newBuilder().setIdempotencyKey(derivedKey).build()),
                 payRunIds.getFirst(),
                 true);
+    }
+
+    /** Returns those of the account's {@code originals} that {@code claim} certainly means, which cannot be told apart. */
+    private List<WageClaim> selectCandidates(WageClaim claim, String payRunId, List<WageClaim> originals) {
+        if (originals.size() == 1) {
+            return originals;
+        }
+        Predicate<WageClaim> hasDestination =
+                original -> original.getDestinationHash().equals(claim.getDestinationHash());
+        List<WageClaim> withAmount =
+                book.getClaims(getAmountKey(payRunId, claim)).getClaimsList();
+        List<WageClaim> withBoth = withAmount.stream().filter(hasDestination).toList();
+        if (!withBoth.isEmpty() || originals.size() == MAX_CANDIDATES) {
+            return withBoth;
+        }
+        List<WageClaim> withDestination =
+                originals.stream().filter(hasDestination).toList();
+        List<WageClaim> candidates = withDestination.isEmpty() ? withAmount : withDestination;
+        return candidates.size() == 1 ? candidates : List.of();
     }
 
     private Optional<Match> reserveFirst(

@@ -93,6 +93,9 @@ final class HomeRebuild {
         String payRunId = scanned.getPayRunId();
         book.updateRun(payRunId, run -> {
             run.setHasUnlistedKeys(run.getHasUnlistedKeys() || scanned.getHasUnlistedKeys());
+            if (!run.getClosuresList().containsAll(scanned.getClosuresList())) {
+                run.setHasImportedClosure(true);
+            }
             if (scanned.hasCancelledBy() && !run.hasCancelledBy()) {
                 run.setCancelledBy(scanned.getCancelledBy());
             }

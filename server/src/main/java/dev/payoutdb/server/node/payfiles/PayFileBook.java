@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.PayFileFinding;
 import dev.payoutdb.core.proto.PayFileFindings;
 import dev.payoutdb.core.proto.PayFileId;
 import dev.payoutdb.core.proto.PayFilePage;
+import dev.payoutdb.core.proto.PayPeriod;
 import dev.payoutdb.core.proto.StoredEmployer;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
@@ -23,9 +24,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One employer's rows of the home table. docs/formats.md lists them. */
 final class PayFileBook {
@@ -36,8 +39,10 @@ final class PayFileBook {
     private final ByteString prefix;
     private final ByteString employerKey;
 
-    /** Each claim names a file, whose row every comparison with that claim needs. */
+    /** Each claim names a file, whose row, and perhaps that of its run, every comparison with that claim needs. */
     private final SequencedMap<Long, StoredPayFile> cachedFiles = new LinkedHashMap<>();
+
+    private final SequencedMap<String, StoredRunFiles> cachedRuns = new LinkedHashMap<>();
 
     PayFileBook(HomeRows rows, String employer) {
         this.rows = rows;
@@ -77,9 +82,15 @@ final class PayFileBook {
 
     /** Returns the default instance for an unknown run, and for the empty ID. */
     StoredRunFiles getRun(String payRunId) {
-        return payRunId.isEmpty()
-                ? StoredRunFiles.getDefaultInstance()
-                : Protos.parse(StoredRunFiles.parser(), rows.getRow(createKey('r', ByteString.copyFromUtf8(payRunId))));
+        StoredRunFiles run = payRunId.isEmpty() ? StoredRunFiles.getDefaultInstance() : cachedRuns.get(payRunId);
+        return run != null
+                ? run
+                : cacheRow(
+                        cachedRuns,
+                        payRunId,
+                        Protos.parse(
+                                StoredRunFiles.parser(),
+                                rows.getRow(createKey('r', ByteString.copyFromUtf8(payRunId)))));
     }
 
     /** As {@link #getRun}, without the changes that are not committed yet. */
@@ -96,7 +107,7 @@ final class PayFileBook {
         if (!payRunId.isEmpty() && !run.build().equals(before)) {
             rows.putRow(
                     createKey('r', ByteString.copyFromUtf8(payRunId)),
-                    run.build().toByteString());
+                    cacheRow(cachedRuns, payRunId, run.build()).toByteString());
         }
     }
 
@@ -128,7 +139,10 @@ final class PayFileBook {
         StoredPayFile file = cachedFiles.get(number);
         return file != null
                 ? file
-                : cacheFile(number, Protos.parse(StoredPayFile.parser(), rows.getRow(createKey('f', number, 0))));
+                : cacheRow(
+                        cachedFiles,
+                        number,
+                        Protos.parse(StoredPayFile.parser(), rows.getRow(createKey('f', number, 0))));
     }
 
     StoredPayFile getFile(WageClaim claim) {
@@ -137,6 +151,18 @@ final class PayFileBook {
 
     String getPayRunId(WageClaim claim) {
         return getFile(claim).getDeclaration().getPayRunId();
+    }
+
+    /** Returns the period of the claim's file. Else that of its run, which a later file may have stated, or of the wage that it replaces. */
+    Optional<PayPeriod> findPeriod(WageClaim claim) {
+        PayFileDeclaration declaration = getFile(claim).getDeclaration();
+        return declaration.hasPeriod()
+                ? Optional.of(declaration.getPeriod())
+                : Stream.of(declaration.getPayRunId(), claim.getOriginalPayRunId())
+                        .map(this::getRun)
+                        .filter(StoredRunFiles::hasPeriod)
+                        .findFirst()
+                        .map(StoredRunFiles::getPeriod);
     }
 
     boolean isAdmitted(WageClaim claim) {
@@ -148,7 +174,7 @@ final class PayFileBook {
     StoredPayFile putFile(StoredPayFile.Builder changed) {
         StoredPayFile file = changed.build();
         rows.putRow(createKey('f', file.getId().getNumber(), 0), file.toByteString());
-        return cacheFile(file.getId().getNumber(), file);
+        return cacheRow(cachedFiles, file.getId().getNumber(), file);
     }
 
     void deleteFile(long number) {
@@ -156,12 +182,12 @@ final class PayFileBook {
         cachedFiles.remove(number);
     }
 
-    private StoredPayFile cacheFile(long number, StoredPayFile file) {
-        cachedFiles.put(number, file);
-        if (cachedFiles.size() > CACHED_ROW_COUNT) {
-            cachedFiles.pollFirstEntry();
+    private static <K, V> V cacheRow(SequencedMap<K, V> cache, K key, V row) {
+        cache.put(key, row);
+        if (cache.size() > CACHED_ROW_COUNT) {
+            cache.pollFirstEntry();
         }
-        return file;
+        return row;
     }
 
     /** Returns a page without rows if none begins at {@code firstRowIndex}. */

@@ -86,7 +86,10 @@ final class RowCheck {
     Optional<Lookup> createChainLookup() {
         if ((row.getReplaces().isEmpty() && getDeclaration().getCorrectsCount() == 0)
                 || attempt.getRun().hasCancelledBy()
-                || index.findAdmitted(index.readManifest(row.getIdempotencyKey()), row)
+                || index.findAdmittedInRun(
+                                index.readManifest(row.getIdempotencyKey()),
+                                row,
+                                getDeclaration().getPayRunId())
                         .isPresent()) {
             return Optional.empty();
         }
@@ -119,6 +122,7 @@ final class RowCheck {
             chainKeys.add(row.getReplaces());
             claim = claim.toBuilder()
                     .setIsRejected(!result.getFound() || !result.getRefusal().isEmpty())
+                    .setOriginalPayRunId(chain.isEmpty() ? "" : chain.getFirst().getPayRunId())
                     .build();
             exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
             exemptRunIds.remove("");
@@ -135,17 +139,31 @@ final class RowCheck {
                     .build();
             linkCorrection(match, result);
             findRivalCorrections(originalKey);
+            if (book.getRun(match.payRunId()).getHasImportedClosure() && !hasFinding(Kind.TOO_LATE)) {
+                addFinding(
+                        Kind.CANCELLED_RUN,
+                        match.original(),
+                        match.payRunId(),
+                        "That run is closed, and its correction may have paid this wage without a link.");
+            }
         }
     }
 
     private void linkCorrection(Match found, WageReply.Result result) {
         if (!result.getFound()) {
             if (!result.getIsRunCancelled()) {
-                addTooLate(
+                addFinding(
+                        Kind.TOO_LATE,
                         found.original(),
                         found.payRunId(),
                         "The account's shard lacks the run's cancellation. Cancel the run again.");
             }
+            // The key is unused, so a file of any run that is not cancelled can still pay it.
+            addCollision(
+                    Kind.CANCELLED_RUN,
+                    selectCounted(index.readManifest(found.original().getIdempotencyKey()).live().stream()
+                            .filter(other -> !other.getIdempotencyKey().equals(row.getIdempotencyKey())
+                                    && !book.getRun(book.getPayRunId(other)).hasCancelledBy())));
             return;
         }
         Wage last = result.getChainList().getLast();
@@ -154,7 +172,7 @@ final class RowCheck {
                 .filter(member -> member.getIdempotencyKey().equals(row.getIdempotencyKey()))
                 .findFirst();
         if (own.isEmpty() && !result.getRefusal().isEmpty()) {
-            addTooLate(last.getClaim(), last.getPayRunId(), result.getRefusal());
+            addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
         }
         String replaces = own.map(WageClaim::getReplaces).orElse(last.getClaim().getIdempotencyKey());
         claim = claim.toBuilder().setReplaces(replaces).setIsMatched(true).build();
@@ -185,21 +203,21 @@ final class RowCheck {
         isInRun = !payRunId.isEmpty()
                 && index.streamRunClaims(manifest, payRunId).findAny().isPresent();
         isDeclaredInRun = isInRun && index.isDeclared(manifest, payRunId);
-        Optional<WageClaim> admitted = index.findAdmitted(manifest, row);
+        Optional<WageClaim> admitted = index.findAdmittedInRun(manifest, row, payRunId);
         isKnown = admitted.isPresent();
-        if (isKnown) {
-            collisions.clear();
-        }
-        findKeyOfOtherRun(sameKeyClaims);
         if (admitted.isPresent()) {
+            collisions.clear();
             claim = admitted.get().toBuilder()
                     .setFileNumber(claim.getFileNumber())
                     .setAttempt(claim.getAttempt())
                     .build();
-            if (!payRunId.isEmpty() && !isRepeatedKey && (!isInRun || addsDeclaredKey())) {
+            if (isInRun && !isRepeatedKey && addsDeclaredKey()) {
                 index.addPermanent(manifest, claim);
             }
             return;
+        }
+        if (!sameKeyClaims.isEmpty()) {
+            compareUsedKey(manifest, sameKeyClaims);
         }
         index.addPermanent(manifest, claim);
         Candidates candidates = index.readCandidates(claim);
@@ -211,8 +229,10 @@ final class RowCheck {
         index.addWage(candidates, claim);
     }
 
-    /** The run could neither count nor cancel that key's payout, so adding the row would leave it incomplete for good. */
-    private void findKeyOfOtherRun(List<WageClaim> sameKeyClaims) {
+    /** The key is in another file, but may have no payout. So the row is compared like a new one, and keeps that file's link. */
+    private void compareUsedKey(Claims manifest, List<WageClaim> sameKeyClaims) {
+        // The run could neither count nor cancel another run's payout, so adding the row would leave it incomplete for
+        // good.
         if (getDeclaration().getAddRows() && attempt.getRun().getKeyCount() > 0 && !isInRun) {
             addCollision(
                     Kind.CHANGED_RUN,
@@ -220,6 +240,17 @@ final class RowCheck {
                             .filter(other ->
                                     !isOwn(other) && !book.getPayRunId(other).isEmpty())
                             .toList());
+        }
+        if (chainKeys.isEmpty()) {
+            index.findAdmitted(manifest, row)
+                    .ifPresent(other -> claim = claim.toBuilder()
+                            .setReplaces(other.getReplaces())
+                            .setIsMatched(other.getIsMatched())
+                            .setWageKey(other.getWageKey())
+                            .build());
+            if (!attempt.getRun().hasCancelledBy()) {
+                findRivalCorrections(row.getIdempotencyKey());
+            }
         }
     }
 
@@ -281,8 +312,7 @@ final class RowCheck {
                 .filter(other -> !isWaived
                         || (!book.isAdmitted(other)
                                 && !book.getFile(other).getDeclaration().getAllowRepeatedWages()))
-                .filter(other -> CollisionRules.isRepeatedWage(
-                        row, attempt.getFile(), other, book.getFile(other), isInWindow(other))));
+                .filter(other -> CollisionRules.isRepeatedWage(book, claim, other, isInWindow(other))));
         return isWaived ? List.of() : repeated;
     }
 
@@ -343,9 +373,12 @@ final class RowCheck {
                 claims));
     }
 
-    private void addTooLate(WageClaim earlier, String payRunId, String cause) {
+    private void addFinding(Kind kind, WageClaim earlier, String payRunId, String cause) {
+        if (hasFinding(kind)) {
+            return;
+        }
         collisions.add(new Collision(
-                createFinding(Kind.TOO_LATE)
+                createFinding(kind)
                         .setEarlier(earlier)
                         .setEarlierPayRunId(payRunId)
                         .setCause(cause)
@@ -390,13 +423,13 @@ final class RowCheck {
         return collisions;
     }
 
-    /** Returns whether an admitted file has the same row. */
+    /** Returns whether an admitted file of the run has the same row. */
     boolean isKnown() {
         return isKnown;
     }
 
     boolean isCorrection() {
-        return !isKnown && row.getReplaces().isEmpty() && !chainKeys.isEmpty();
+        return !isKnown && row.getReplaces().isEmpty() && (!chainKeys.isEmpty() || claim.getIsMatched());
     }
 
     /** Returns whether an earlier row of the file has the same key. */

@@ -78,18 +78,21 @@ final class RunAdmitter {
         });
     }
 
-    /** Returns whether a file of this run has the row. One that only another run has must join this one, or its cancellation would miss it. */
+    /** Returns whether a file of this run has the row. Another run's admission says nothing about this run. */
     private boolean matchRow(int index) {
         WageClaim row = run.getRows(index);
         Claims manifest = home.index().readManifest(row.getIdempotencyKey());
-        Optional<WageClaim> admitted = home.index().findAdmitted(manifest, row);
-        admitted.filter(claim -> !claim.getReplaces().equals(row.getReplaces()))
-                .ifPresent(claim -> result.putReplacesByIndex(index, claim.getReplaces()));
-        return admitted.isPresent()
-                && home.index()
-                        .streamRunClaims(manifest, run.getPayRunId())
-                        .findAny()
-                        .isPresent();
+        Optional<WageClaim> admitted = home.index().findAdmittedInRun(manifest, row, run.getPayRunId());
+        // A refused row can still replay a correction that another run has stored.
+        String replaces = admitted.or(() -> home.index().findAdmitted(manifest, row))
+                .orElse(row)
+                .getReplaces();
+        if (replaces.equals(row.getReplaces())) {
+            result.removeReplacesByIndex(index);
+        } else {
+            result.putReplacesByIndex(index, replaces);
+        }
+        return admitted.isPresent();
     }
 
     private void sealUnknownRows() {
