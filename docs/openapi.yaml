@@ -1810,6 +1810,12 @@ components:
           maxItems: 16
           items: {$ref: '#/components/schemas/PayRunId'}
         add_rows: {type: boolean, default: false, description: The file may add keys to a run that has some.}
+        salvaged:
+          description: >-
+            The rows were lost in a forced failover or a restore. They then also repeat any wage, of any amount and period, that
+            another run has paid to their destination since the home shard lost records.
+          type: boolean
+          default: false
         allow_repeated_wages: {$ref: '#/components/schemas/AllowRepeatedWages'}
         control_total:
           description: >-
@@ -1872,7 +1878,7 @@ components:
           description: >-
             `repeated_wage`: an earlier row pays this wage to this destination. `changed_run`: the key is new to a run that has
             others, or with `add_rows` belongs to another run. `respelled_key`: an earlier row has this destination and another spelling of this key. `cancelled_run`: an open
-            cancelled run has this destination or is in `corrects`, and the row corrects none of its rows. `too_late`: the row corrects a wage that is paid or
+            cancelled run has this destination or account, or is in `corrects`, and the row corrects none of its rows. `too_late`: the row corrects a wage that is paid or
             may still be. Only `too_late` cannot be confirmed.
           type: string
           enum: [repeated_wage, changed_run, respelled_key, cancelled_run, too_late]

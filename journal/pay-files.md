@@ -77,6 +77,19 @@ The model had passed, and the first implementation still paid twice in four ways
 The last one passed my first 80 random runs, and showed in other models' runs. So `PayrollStressTest` now runs the clerks without faults, at about 17 times the rate.
 Review found two more. A payout that has lost its body has no destination, so its rebuilt claim is indexed by its account. And the correction of a correction that was never submitted must replace the first payout.
 
+Models that read the finished code found more, with one cause: I took an admitted row for a paid one, and never compared it again.
+
+| Fault | Fix |
+|---|---|
+| A corrected run's unused keys were paid again under another run ID. | A row is known only within its own run. |
+| An admitted row without a payout was paid by a confirmed second run, and then by a rerun or a salvage. | A declared rerun is compared with later files. A key that has a payout is still no finding. |
+| A period that only a rerun stated did not apply to the first file's claims. | A claim without a period takes its run's. |
+| A correction that 0.6.1 had paid has no `replaces`, so a second correction paid after the upgrade. | A run whose closure was imported asks before any further correction. |
+| A salvage export was checked in parts, without its lost period, and not at all without a run. | `pay` declares each of its runs as a salvaged file. |
+
+They also found wrong refusals: of a daily run after a replacement without a run, of half a split deposit, of a joint account that two files correct, and of a weekly and a monthly run that pay one agency.
+For the last, regular runs now collide at any amount only if the account or the whole period is the same.
+
 The first limit on open requests counted queued rows. A large admission queues only one page at a time, so that bounded nothing. It now counts the requests' bytes.
 
 ## Cost
@@ -92,7 +105,7 @@ Each row had a destination of its own. The seals were run once each.
 | Seal of a repetition, with a finding in every row | Not finished after 300 s | 43 s |
 
 Reads of RocksDB took about 40% of the primary's event loop in the first column, so other threads now read four pages ahead. On 4 saturated cores that gained only about 14%, and its main use is that a cold disk cannot block the loop.
-It made the rerun slower, because it also read the destinations, which a known row never needs. It now skips them while every row so far is known, which was not measured again.
+The rerun of the second column also reads the destinations, which the comparison with later files now needs.
 The repetition waited for a confirmation of the epoch before each page's lookups. Those need none, because an old answer can only keep a finding.
 
 Payouts without a declared file cost this much of the primary's event loop, in three alternating runs. The primary was also the accounts' shard.

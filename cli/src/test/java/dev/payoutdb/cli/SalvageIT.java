@@ -61,12 +61,10 @@ class SalvageIT extends AbstractCommandTest {
         checkRefusesAnEditedFile(file);
 
         submitUnderAnotherKey(requests.getLast());
-        // Only the request with that wage is refused.
-        assertThat(payFile(ExitCodes.ATTENTION, file))
-                .isEqualTo(Map.of("created", PAYOUT_COUNT - 1_000, "refused", 999));
+        // That wage refuses its whole run.
+        assertThat(payFile(ExitCodes.ATTENTION, file)).isEqualTo(Map.of("refused", PAYOUT_COUNT - 1));
         runCommand(0, "cancel", "rerun", "--reason=The salvage pays it", "--yes");
-        assertThat(payFile(0, file, "--allow-repeated-wages"))
-                .isEqualTo(Map.of("replayed", PAYOUT_COUNT - 1_000, "created", 999));
+        assertThat(payFile(0, file, "--allow-repeated-wages")).isEqualTo(Map.of("created", PAYOUT_COUNT - 1));
         assertThat(payFile(0, file)).isEqualTo(Map.of("replayed", PAYOUT_COUNT - 1));
 
         // The file has the original requests, so the client's own repetition is a replay too.
@@ -149,7 +147,7 @@ class SalvageIT extends AbstractCommandTest {
         PayoutRequest rerun = new PayoutRequest(
                         "rerun",
                         wage.accountId(),
-                        wage.amountMinor(),
+                        wage.amountMinor() + 1,
                         wage.currency(),
                         wage.destination(),
                         null,

@@ -60,6 +60,7 @@ record FileAdmission(
                 options.correctedRunIds,
                 options.addsRows,
                 options.allowsRepeatedWages,
+                false,
                 payroll.getControlTotal());
     }
 

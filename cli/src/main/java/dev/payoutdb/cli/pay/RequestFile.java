@@ -120,7 +120,8 @@ final class RequestFile implements Closeable {
                             request.hasReference() ? request.getReference() : null,
                             metadata.isEmpty() ? null : metadata,
                             Strings.emptyToNull(request.getReplaces()))
-                    .withPayRunId(Strings.emptyToNull(submission.payRunId()));
+                    .withPayRunId(Strings.emptyToNull(submission.payRunId()))
+                    .withSplit(Strings.emptyToNull(submission.split()));
         }
     }
 
@@ -135,6 +136,11 @@ final class RequestFile implements Closeable {
             }
         }
         return requests;
+    }
+
+    /** Makes the next read start at the first request. */
+    void rewindRequests() {
+        lines.rewind();
     }
 
     long getRowCount() {

@@ -10,12 +10,9 @@ import dev.payoutdb.cli.support.Sum;
 import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
-import dev.payoutdb.client.PayFileClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Result;
-import dev.payoutdb.client.Session;
-import dev.payoutdb.client.model.ControlTotal;
-import dev.payoutdb.client.model.PayFileRequest;
+import dev.payoutdb.client.model.Finding;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
 import java.io.IOException;
@@ -40,7 +37,6 @@ final class RequestFileSender {
             "--ca-file",
             "--retry-timeout");
 
-    /** Fits one request, so that the router checks the rows of each pay run in it as a file, with no control total. */
     private static final int BATCH_SIZE = 1_000;
 
     private static final int MAX_PRINTED_FAILURES = 20;
@@ -67,42 +63,37 @@ final class RequestFileSender {
     }
 
     int sendFile(RequestFile file, PayoutdbClient client) throws IOException {
+        RequestFileAdmission admission = new RequestFileAdmission(client, options.allowsRepeatedWages);
+        Map<String, Finding> findingsByRun = admission.admitRuns(file, BATCH_SIZE);
+        findingsByRun.values().stream()
+                .limit(MAX_PRINTED_FAILURES)
+                .forEach(finding -> terminal.printNote("error: " + finding.detail()));
+        file.rewindRequests();
         try (Progress progress = terminal.startProgress("Paying", file.getRowCount())) {
             for (List<PayoutRequest> batch = file.readRequests(BATCH_SIZE);
                     !batch.isEmpty();
                     batch = file.readRequests(BATCH_SIZE)) {
-                // The batches share no session, so a forced failover cannot invalidate a token.
-                Session session = client.openSession();
-                if (options.allowsRepeatedWages) {
-                    admitRepeatedWages(session, batch);
+                Map<Boolean, List<PayoutRequest>> byRefusal = batch.stream()
+                        .collect(Collectors.partitioningBy(
+                                request -> findingsByRun.containsKey(RequestFileAdmission.getGroup(request))));
+                for (PayoutRequest refused : requireNonNull(byRefusal.get(true))) {
+                    failureCount++;
+                    addToTotals("refused", refused);
                 }
-                Streams.forEachPair(batch.stream(), session.submitPayouts(batch).stream(), this::addResult);
+                List<PayoutRequest> admitted = requireNonNull(byRefusal.get(false));
+                // The batches share no session, so a forced failover cannot invalidate a token.
+                Streams.forEachPair(
+                        admitted.stream(), client.openSession().submitPayouts(admitted).stream(), this::addResult);
                 progress.advance(batch.size());
             }
         }
         printTotals();
         if (failureCount > 0) {
             terminal.printNote(
-                    "error: %s of %s payouts were refused. If they equal other wages, and are still owed, pass --allow-repeated-wages."
+                    "error: %s of %s payouts were refused. One finding refuses all rows of its pay run. Delete the lines of wages that were paid since, and pass --expect-count. If all are still owed, pass --allow-repeated-wages."
                             .formatted(Text.formatCount(failureCount), Text.formatCount(file.getRowCount())));
         }
         return failureCount > 0 ? ExitCodes.ATTENTION : ExitCodes.OK;
-    }
-
-    /** The lost history had the confirmations with which these rows were first admitted. */
-    private static void admitRepeatedWages(Session session, List<PayoutRequest> batch) {
-        batch.stream()
-                .filter(request -> request.payRunId() != null)
-                .collect(Collectors.groupingBy(
-                        request -> requireNonNull(request.payRunId()), TreeMap::new, Collectors.toList()))
-                .forEach((payRunId, rows) -> {
-                    PayFileClient file = session.declarePayFile(new PayFileRequest(payRunId)
-                            .withAddRows()
-                            .withAllowRepeatedWages()
-                            .withControlTotal(new ControlTotal((long) rows.size(), null)));
-                    file.addRows(0, rows);
-                    file.sealFile(rows.size(), null);
-                });
     }
 
     private void addResult(PayoutRequest request, Result result) {
@@ -116,7 +107,10 @@ final class RequestFileSender {
         if (error != null && ++failureCount <= MAX_PRINTED_FAILURES) {
             terminal.printNote("error: %s: %s: %s".formatted(request.idempotencyKey(), error.code(), error.detail()));
         }
-        String label = error != null ? "refused" : result.getOrThrow().replayed() ? "replayed" : "created";
+        addToTotals(error != null ? "refused" : result.getOrThrow().replayed() ? "replayed" : "created", request);
+    }
+
+    private void addToTotals(String label, PayoutRequest request) {
         totals.computeIfAbsent(label, _ -> new TreeMap<>())
                 .computeIfAbsent(request.currency(), _ -> new Sum())
                 .add(request.amountMinor());

@@ -47,7 +47,7 @@ public final class WageClaims {
         return ByteString.copyFrom(hash, 0, DESTINATION_HASH_BYTES);
     }
 
-    /** Returns {@code claim} with a stand-in for its destination, under which a payout that has lost its body is indexed. */
+    /** Returns {@code claim} with a stand-in for its destination, under which it is indexed by its account. */
     public static WageClaim locateByAccount(WageClaim claim) {
         return claim.toBuilder()
                 .setDestinationHash(

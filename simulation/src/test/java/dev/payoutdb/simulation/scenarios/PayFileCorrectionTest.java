@@ -171,6 +171,18 @@ class PayFileCorrectionTest extends PayFileScenario {
     }
 
     @Test
+    void correctsAJointAccountInTwoFiles() {
+        startPayroll(1);
+        Wage spouse = BOB.withAccountId(CYD.accountId());
+        cancelPartlyPaidRun("january", ANN, BOB, spouse);
+
+        pay(declareCorrection("v2", "january"), BOB);
+        pay(declareCorrection("v2", "january"), spouse);
+
+        assertPaymentCount(2, BOB);
+    }
+
+    @Test
     void paysOneOfTwoAdmittedCorrections() {
         startPayroll(1);
         cancelPartlyPaidRun("january", ANN, BOB);

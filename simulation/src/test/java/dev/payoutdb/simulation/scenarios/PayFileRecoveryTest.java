@@ -7,6 +7,7 @@ import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
@@ -142,6 +143,17 @@ class PayFileRecoveryTest extends PayFileScenario {
         advanceClocks(10 * DAY_MS);
 
         assertFindings(tryPay(declareCorrection("v3", "january"), BOB), Kind.CANCELLED_RUN);
+    }
+
+    @SeededTest
+    void refusesASalvagedRowThatWasPaidSinceAtAnotherAmount(long seed) {
+        startLosingHomeRecords(seed);
+        admit(declareRun("january", 1, 31, RunType.REGULAR), ANN, BOB);
+        recoverHomeShard();
+        pay(declareRun("again", 1, 31, RunType.REGULAR), BOB.withAmount(1));
+
+        assertFindings(tryPay(declareRun("january").setSalvaged(true), ANN, BOB), Kind.REPEATED_WAGE);
+        pay(declareRun("january").setSalvaged(true), ANN);
     }
 
     @SeededTest

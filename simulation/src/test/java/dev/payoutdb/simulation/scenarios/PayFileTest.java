@@ -171,6 +171,29 @@ class PayFileTest extends PayFileScenario {
     }
 
     @Test
+    void refusesTheRerunOfAnUnpaidRowThatAnotherRunHasPaidSince() {
+        startPayroll(1);
+        runClient(createClient(declareRun("january"), ANN, BOB).killAfterRows(1));
+        String confirmation = tryPay(declareRun("again"), ANN, BOB).getConfirmation();
+        runClient(createClient(declareRun("again"), ANN, BOB).setConfirmation(confirmation));
+
+        pay(declareRun("january"), ANN);
+        assertFindings(tryPay(declareRun("january"), ANN, BOB), Kind.REPEATED_WAGE);
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void paysOneAgencyForDifferentWorkersInOverlappingPeriods() {
+        startPayroll(1);
+        pay(declareRun("weekly", 4, 10, RunType.REGULAR), ANN);
+
+        pay(declareRun("monthly", 1, 31, RunType.REGULAR), BOB.withAccountNumber(ANN.accountNumber()));
+        assertFindings(
+                tryPay(declareRun("rekeyed", 4, 10, RunType.REGULAR), CYD.withAccountNumber(ANN.accountNumber())),
+                Kind.REPEATED_WAGE);
+    }
+
+    @Test
     void findsEveryKindOfRepetitionAtASharedDestination() {
         startPayroll(1);
         Wage agency = CYD.withAccountId("agency");

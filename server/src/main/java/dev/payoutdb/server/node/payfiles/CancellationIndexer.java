@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Indexes the rows of cancelled runs: by destination, so that they collide at any amount and age, and by account, so that a
+ * Indexes the rows of cancelled runs: by destination and by account, so that they collide at any amount and age, and by split, so that a
  * correction finds them. The runs that await this are stored, so the next primary finishes the work. Each method that changes
  * anything must run in a task of {@link HomeRows}.
  */
@@ -80,7 +80,7 @@ final class CancellationIndexer {
             return;
         }
         if (!book.getEmployer().getUnindexedPayRunIdsList().contains(payRunId)) {
-            book.updateEmployer(employer -> employer.addUnindexedPayRunIds(payRunId));
+            book.updateEmployer(employer -> employer.addUnindexedPayRunIds(payRunId).setHasAccountClaims(true));
         }
         // The known files come first, because the import waits for every shard.
         indexNewFiles(payRunId, () -> {
@@ -125,7 +125,8 @@ final class CancellationIndexer {
         corrections.addOriginal(claim);
         // A seal that has passed this destination has not seen the cancellation.
         index.addCancelled(claim).forEach(other -> seals.findSeal(other).ifPresent(FileSeal::restart));
-        book.getRows().allowCommit();
+        index.addCancelled(WageClaims.locateByAccount(claim));
+book.getRows().allowCommit();
     }
 
     private void finishRun(String payRunId) {

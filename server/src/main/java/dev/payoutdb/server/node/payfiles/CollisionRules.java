@@ -41,10 +41,13 @@ final class CollisionRules {
             return hasEqualAmount && isInWindow;
         }
 
+        // A weekly and a monthly run may pay one agency for different workers.
+        boolean mayBeChanged =
+                period.equals(earlierPeriod) || row.getAccountId().equals(earlier.getAccountId());
         return period.getRunType() == earlierPeriod.getRunType()
                 && period.getStartDay() <= earlierPeriod.getEndDay()
                 && earlierPeriod.getStartDay() <= period.getEndDay()
-                && (hasEqualAmount || period.getRunType() == RunType.REGULAR);
+                && (hasEqualAmount || (period.getRunType() == RunType.REGULAR && mayBeChanged));
     }
 
     static boolean mayCollideAtAnyAmount(PayFileBook book, WageClaim claim) {

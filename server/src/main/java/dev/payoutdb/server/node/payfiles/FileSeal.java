@@ -140,9 +140,7 @@ final class FileSeal {
         }
 
         private void queueNextPage() {
-            pages.readNextPage(
-                    tally.getRowCount() == 0 || tally.hasUnknownRow(),
-                    rows -> queueStep(rows.size(), () -> matchPage(rows)));
+            pages.readNextPage(rows -> queueStep(rows.size(), () -> matchPage(rows)));
         }
 
         private void matchPage(List<WageClaim> rows) {

@@ -32,15 +32,11 @@ final class PageReader {
         this.fileNumber = fileNumber;
     }
 
-    /**
-     * Calls {@code onRead}, possibly at once. It gets no rows if no page begins where the last one ended.
-     *
-     * @param expectsNewRows false for a rerun, whose rows are found by their keys alone
-     */
-    void readNextPage(boolean expectsNewRows, Consumer<List<WageClaim>> onRead) {
+    /** Calls {@code onRead}, possibly at once. It gets no rows if no page begins where the last one ended. */
+    void readNextPage(Consumer<List<WageClaim>> onRead) {
         while (pages.size() < READ_AHEAD_PAGES
                 && nextRowIndex < book.getFile(fileNumber).getRowCount()) {
-            startPage(book.getPage(fileNumber, nextRowIndex).getRowsList(), expectsNewRows);
+            startPage(book.getPage(fileNumber, nextRowIndex).getRowsList());
         }
         Page page = pages.removeFirst();
         page.onLoaded = () -> onRead.accept(page.rows);
@@ -49,16 +45,16 @@ final class PageReader {
         }
     }
 
-    private void startPage(List<WageClaim> rows, boolean expectsNewRows) {
+    private void startPage(List<WageClaim> rows) {
         Page page = new Page(rows);
         pages.add(page);
         nextRowIndex += rows.size();
-        List<ByteString> keys = new ArrayList<>(2 * rows.size());
+        boolean hasAccountClaims = book.getEmployer().getHasAccountClaims();
+List<ByteString> keys = new ArrayList<>(3 * rows.size());
         for (WageClaim row : rows) {
             keys.add(book.getManifestKey(row.getIdempotencyKey()));
-            if (expectsNewRows) {
-                keys.add(book.getDestinationKey(row));
-            }
+            keys.add(book.getDestinationKey(row));
+if (hasAccountClaims) { keys.add(book.getDestinationKey(WageClaims.locateByAccount(row))); }
         }
         book.getRows().readAhead(keys, () -> {
             page.isLoaded = true;

@@ -39,7 +39,7 @@ final class RowCheck {
         /** Returns the file's run as it was when the attempt began. */
         StoredRunFiles getRun();
 
-        /** Returns whether some rebuilt claims are indexed by their account. */
+        /** Returns whether some claims are indexed by their account. */
         boolean hasAccountClaims();
 
         /** Reports that a row may be the same wage, or has the same key, as a claim of another file that is being compared. */
@@ -214,6 +214,10 @@ final class RowCheck {
             if (isInRun && !isRepeatedKey && addsDeclaredKey()) {
                 index.addPermanent(manifest, claim);
             }
+            if (attempt.getFile().getOrigin() == Origin.DECLARED
+                    && !attempt.getRun().hasCancelledBy()) {
+                findLaterRepetitions(admitted.get());
+            }
             return;
         }
         if (!sameKeyClaims.isEmpty()) {
@@ -221,12 +225,29 @@ final class RowCheck {
         }
         index.addPermanent(manifest, claim);
         Candidates candidates = index.readCandidates(claim);
-        findCollisions(candidates);
+        findCollisions(candidates, exemptRunIds);
         if (attempt.hasAccountClaims()) {
-            findCollisions(index.readCandidates(WageClaims.locateByAccount(claim)));
+            // A correction is matched by its account, and may change the destination.
+findCollisions(index.readCandidates(WageClaims.locateByAccount(claim)), getDeclaration().getCorrectsList());
         }
         findUnexpectedRow();
         index.addWage(candidates, claim);
+    }
+
+    /** An admitted row may have no payout, because its client was killed or its shard lost it. Another file may have paid it since. */
+    private void findLaterRepetitions(WageClaim admitted) {
+        StoredPayFile admittedFile = book.getFile(admitted);
+        addCollision(
+                Kind.REPEATED_WAGE,
+                listRepeatedWages(index.readCandidates(claim).listClaims().stream()
+                        .filter(other -> book.isAdmitted(other)
+                                && other.getFileNumber() != admitted.getFileNumber()
+                                && book.getFile(other).getReleasedAtMs() >= admittedFile.getReleasedAtMs())
+                        .filter(other ->
+                                !book.getPayRunId(other).equals(getDeclaration().getPayRunId())
+                                        || getDeclaration().getPayRunId().isEmpty())
+                        .filter(other -> !isExempt(other))
+                        .toList()));
     }
 
     /** The key is in another file, but may have no payout. So the row is compared like a new one, and keeps that file's link. */
@@ -254,7 +275,8 @@ final class RowCheck {
         }
     }
 
-    private void findCollisions(Candidates candidates) {
+    /** @param answeredRunIds the cancelled runs whose rows among the candidates this row has accounted for */
+private void findCollisions(Candidates candidates, Collection<String> answeredRunIds) {
         List<WageClaim> others = candidates.listClaims().stream()
                 .filter(other -> !isExempt(other))
                 .toList();
@@ -268,7 +290,7 @@ final class RowCheck {
         if (!cancelled.isEmpty() && row.getReplaces().isEmpty()) {
             addCollision(
                     Kind.CANCELLED_RUN,
-                    cancelled.stream().filter(this::isUnansweredCancellation).toList());
+                    cancelled.stream().filter(other -> !answeredRunIds.contains(book.getPayRunId(other)) && isUnansweredCancellation(other)).toList());
         }
     }
 
@@ -302,7 +324,17 @@ final class RowCheck {
                         .getDeclaration()
                         .getCorrectsList()
                         .contains(getDeclaration().getPayRunId())
-                || (!isOwn(other) && exemptRunIds.contains(book.getPayRunId(other)));
+                || (!isOwn(other) && exemptRunIds.contains(book.getPayRunId(other)))
+                || correctsOtherWageOfSameRun(other);
+    }
+
+    /** Two wages that a cancelled run paid to one destination stay two wages, also if two files correct them. */
+    private boolean correctsOtherWageOfSameRun(WageClaim other) {
+        return match != null
+                && exemptRunIds.contains(match.payRunId())
+                && !other.getWageKey().isEmpty()
+                && !other.getWageKey().equals(claim.getWageKey())
+                && book.getFile(other).getDeclaration().getCorrectsList().contains(match.payRunId());
     }
 
     private List<WageClaim> listRepeatedWages(List<WageClaim> others) {
@@ -312,8 +344,26 @@ final class RowCheck {
                 .filter(other -> !isWaived
                         || (!book.isAdmitted(other)
                                 && !book.getFile(other).getDeclaration().getAllowRepeatedWages()))
-                .filter(other -> CollisionRules.isRepeatedWage(book, claim, other, isInWindow(other))));
+                .filter(other -> CollisionRules.isRepeatedWage(book, claim, other, isInWindow(other))
+                        || followsLossOfRow(other)));
         return isWaived ? List.of() : repeated;
+    }
+
+    /** Whoever paid a lost wage again could not be warned, and the row's period may be lost. So any amount is a repetition. */
+    private boolean followsLossOfRow(WageClaim other) {
+        StoredPayFile otherFile = book.getFile(other);
+        return getDeclaration().getSalvaged()
+                && !otherFile.getDeclaration().getSalvaged()
+                && otherFile.getOrigin() != Origin.REBUILT
+                && (!book.isAdmitted(other)
+                        || otherFile.getReleasedAtMs()
+                                >= home.context()
+                                        .getState()
+                                        .getLedgers()
+                                        .findDataLossTimeMs()
+                                        .orElse(Long.MAX_VALUE))
+                && (getDeclaration().getPayRunId().isEmpty()
+                        || !getDeclaration().getPayRunId().equals(book.getPayRunId(other)));
     }
 
     private boolean isInWindow(WageClaim other) {
@@ -325,8 +375,7 @@ final class RowCheck {
 
     private boolean isUnansweredCancellation(WageClaim other) {
         String payRunId = book.getPayRunId(other);
-        return !exemptRunIds.contains(payRunId)
-                && !payRunId.equals(getDeclaration().getPayRunId())
+        return !payRunId.equals(getDeclaration().getPayRunId())
                 && (getDeclaration().getCorrectsList().contains(payRunId) || book.isOpenCancelled(payRunId));
     }
 

@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -224,6 +225,12 @@ public final class LedgerBook {
         ledgers.values().stream()
                 .filter(ledger -> ledger.row.getAwaitsResume())
                 .forEach(ledger -> getForUpdate(ledger.getEpoch()).row.clearAwaitsResume());
+    }
+
+    /** Returns the wall-clock time at which {@link #getDataLossEpoch} started, if there is one. */
+    public OptionalLong findDataLossTimeMs() {
+        Ledger ledger = find(getDataLossEpoch());
+        return ledger == null ? OptionalLong.empty() : OptionalLong.of(ledger.row.getPromotedAtMs());
     }
 
     /** Returns the newest epoch that may follow lost records, or 0. */

@@ -51,7 +51,14 @@ public final class PayFileEndpoints {
     private static final int PAGES_PER_MESSAGE = 4;
     private static final int MAX_FINDINGS_PER_PAGE = 2_000;
     private static final List<String> DECLARATION_FIELDS = List.of(
-            "pay_run_id", "period", "run_type", "corrects", "add_rows", "allow_repeated_wages", "control_total");
+            "pay_run_id",
+            "period",
+            "run_type",
+            "corrects",
+            "add_rows",
+            "allow_repeated_wages",
+            "salvaged",
+            "control_total");
 
     private final AdminClient client;
 
@@ -97,6 +104,7 @@ public final class PayFileEndpoints {
     private static PayFileDeclaration.Builder readDeclaration(OperatorRequest request) throws InvalidPayoutException {
         PayFileDeclaration.Builder declaration = PayFileDeclaration.newBuilder()
                 .setAddRows(request.getBoolean("add_rows"))
+                .setSalvaged(request.getBoolean("salvaged"))
                 .setAllowRepeatedWages(request.getBoolean("allow_repeated_wages"))
                 .addAllCorrects(request.getStrings("corrects"));
         if (request.hasField("pay_run_id")) {

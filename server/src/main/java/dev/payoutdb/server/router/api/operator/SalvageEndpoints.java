@@ -93,6 +93,7 @@ public final class SalvageEndpoints {
         if (!payout.getEvidence().getPayRunId().isEmpty()) {
             json.writeStringField("pay_run_id", payout.getEvidence().getPayRunId());
         }
+        JsonValues.writeOptionalString(json, "split", payout.getEvidence().getSplit());
     }
 
     private static void writePayout(JsonGenerator json, StoredPayout payout) throws IOException {
