@@ -183,6 +183,16 @@ class PayFileCorrectionTest extends PayFileScenario {
     }
 
     @Test
+    void findsAnOpenCancelledRunByTheAccount() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+
+        assertFindings(tryPay(declareRun("v2"), ANN.withAccountNumber("5550199")), Kind.CANCELLED_RUN);
+        closeRun("january", "");
+        pay(declareRun("v2"), ANN.withAccountNumber("5550199"));
+    }
+
+    @Test
     void paysOneOfTwoAdmittedCorrections() {
         startPayroll(1);
         cancelPartlyPaidRun("january", ANN, BOB);

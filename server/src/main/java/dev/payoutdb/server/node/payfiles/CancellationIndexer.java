@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.payfiles;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageClaim;
@@ -80,7 +81,8 @@ final class CancellationIndexer {
             return;
         }
         if (!book.getEmployer().getUnindexedPayRunIdsList().contains(payRunId)) {
-            book.updateEmployer(employer -> employer.addUnindexedPayRunIds(payRunId).setHasAccountClaims(true));
+            book.updateEmployer(
+                    employer -> employer.addUnindexedPayRunIds(payRunId).setHasAccountClaims(true));
         }
         // The known files come first, because the import waits for every shard.
         indexNewFiles(payRunId, () -> {
@@ -126,7 +128,7 @@ final class CancellationIndexer {
         // A seal that has passed this destination has not seen the cancellation.
         index.addCancelled(claim).forEach(other -> seals.findSeal(other).ifPresent(FileSeal::restart));
         index.addCancelled(WageClaims.locateByAccount(claim));
-book.getRows().allowCommit();
+        book.getRows().allowCommit();
     }
 
     private void finishRun(String payRunId) {

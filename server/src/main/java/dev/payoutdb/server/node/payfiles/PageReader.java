@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.WageClaim;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,11 +51,13 @@ final class PageReader {
         pages.add(page);
         nextRowIndex += rows.size();
         boolean hasAccountClaims = book.getEmployer().getHasAccountClaims();
-List<ByteString> keys = new ArrayList<>(3 * rows.size());
+        List<ByteString> keys = new ArrayList<>(3 * rows.size());
         for (WageClaim row : rows) {
             keys.add(book.getManifestKey(row.getIdempotencyKey()));
             keys.add(book.getDestinationKey(row));
-if (hasAccountClaims) { keys.add(book.getDestinationKey(WageClaims.locateByAccount(row))); }
+            if (hasAccountClaims) {
+                keys.add(book.getDestinationKey(WageClaims.locateByAccount(row)));
+            }
         }
         book.getRows().readAhead(keys, () -> {
             page.isLoaded = true;

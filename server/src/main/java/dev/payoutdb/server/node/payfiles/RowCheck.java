@@ -18,6 +18,7 @@ import dev.payoutdb.server.node.payfiles.ClaimIndex.Candidates;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import dev.payoutdb.server.node.payfiles.Corrections.Match;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -228,7 +229,9 @@ final class RowCheck {
         findCollisions(candidates, exemptRunIds);
         if (attempt.hasAccountClaims()) {
             // A correction is matched by its account, and may change the destination.
-findCollisions(index.readCandidates(WageClaims.locateByAccount(claim)), getDeclaration().getCorrectsList());
+            findCollisions(
+                    index.readCandidates(WageClaims.locateByAccount(claim)),
+                    getDeclaration().getCorrectsList());
         }
         findUnexpectedRow();
         index.addWage(candidates, claim);
@@ -276,7 +279,7 @@ findCollisions(index.readCandidates(WageClaims.locateByAccount(claim)), getDecla
     }
 
     /** @param answeredRunIds the cancelled runs whose rows among the candidates this row has accounted for */
-private void findCollisions(Candidates candidates, Collection<String> answeredRunIds) {
+    private void findCollisions(Candidates candidates, Collection<String> answeredRunIds) {
         List<WageClaim> others = candidates.listClaims().stream()
                 .filter(other -> !isExempt(other))
                 .toList();
@@ -290,7 +293,10 @@ private void findCollisions(Candidates candidates, Collection<String> answeredRu
         if (!cancelled.isEmpty() && row.getReplaces().isEmpty()) {
             addCollision(
                     Kind.CANCELLED_RUN,
-                    cancelled.stream().filter(other -> !answeredRunIds.contains(book.getPayRunId(other)) && isUnansweredCancellation(other)).toList());
+                    cancelled.stream()
+                            .filter(other -> !answeredRunIds.contains(book.getPayRunId(other))
+                                    && isUnansweredCancellation(other))
+                            .toList());
         }
     }
 

@@ -50,7 +50,7 @@ class AccountTest {
 
     @Test
     void coversEveryFieldOfTheSchema() {
-        assertThat(StoredAccount.getDescriptor().getFields()).hasSize(6);
+        assertThat(StoredAccount.getDescriptor().getFields()).hasSize(5);
         assertThat(Total.getDescriptor().getFields()).hasSize(6);
     }
 }
