@@ -61,6 +61,22 @@ Two mistakes were found in other ways.
 
 On real processes, a forced failover to the only running node, a fork, was refused with `version_conflict` forever, because the router ignored that node's epoch. It now ignores a fork only beside a reachable current node.
 
+## A primary that outlives the rollback
+
+Three of 250 seeds failed for one cause, in the product. A switchover in the lost history had made a spared node the primary, and it kept running while cut off.
+The others were rolled back, and continued under a lower epoch number. When the link returned, its appends raised all three promises, it registered the witnesses anew, and it overwrote
+their logs. Payouts that were acknowledged after the rollback were then lost, and the current nodes were told to reload. Every comparison had been on the path of a candidacy, and this node needed none.
+
+| Option | Result |
+|---|---|
+| A primary without a quorum steps down after some time | Rejected. Only a running primary can readmit a restarted witness while another is down. |
+| The primary overwrites a forked witness only once another has confirmed its epoch | Too late. The first append has already raised the promise and replaced the membership, so the current nodes have no seal quorum. |
+| A witness takes no new grant from a primary without a quorum | It also refuses a current primary that needs the witness which its seal had missed. |
+| **That primary sends its history, and a witness takes a new grant unless it contradicts that history** | Chosen. Nothing is added while heartbeats complete. Nodes apply the same test to announcements, which would depose the current primary. |
+
+A readmitted witness compares its committed position. One that has restarted has forgotten it, and compares its log's end. So it wrongly refuses a current primary if it has an uncommitted tail, has missed the seal,
+and a second witness is down. The shard then waits for that witness. No check of the simulation was changed.
+
 ## Costs
 
 | | 0.6.1 | Now |
@@ -77,6 +93,7 @@ A running node that continues old disks used to start a restore, and archive its
 
 - A rollback that no running node, gateway or receipt contradicts. Its tokens are refused, and a node that returns later is salvaged.
 - A fork that runs and is cut off from the primary and the witnesses still answers a lost token. It has no evidence of the rollback.
+- A primary that has outlived a rollback is still accepted by a witness that has no record from after it, or if its monotonic clock was stopped, or if its history has a later forced epoch.
 - A token of an earlier release has no ID, and can pass on a reused number.
 - An operator who waives the witnesses to force a failover to a fork revives payouts whose claims other shards may lack, until their receipts restore those claims.
 - A witness's directory of release 0.3.0 has no trace of its cluster once its first epoch start is trimmed. A node's has one, in its first ledger, and nodes now compare that.

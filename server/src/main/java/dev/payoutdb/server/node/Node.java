@@ -38,6 +38,7 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WriteIntake;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.Scope;
@@ -362,6 +363,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void receiveAnnouncement(String sender, PrimaryAnnouncement announcement) {
         if (announcement.getEpoch()
                 < context.getLog().getEpochAt(context.getLog().getCommittedPosition())) {
+            return;
+        }
+        if (announcement.hasUnconfirmedHistory()
+                && Ancestry.compare(context.getCommitted(), announcement.getUnconfirmedHistory()) == Ancestry.FORK) {
+            // If this node is the fork, it follows the sender once that has a quorum.
             return;
         }
         if (!(role instanceof Follower)) {

@@ -118,7 +118,13 @@ final class Primary implements NodeRole, WitnessRetention {
         quorum = new WitnessQuorum(context, scope, leadership, this);
         commitLog = new CommitLog(
                 context, scope, quorum, Epoch.of(leadership.shardRecord().getGrant()));
-        followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow);
+        followers = new FollowerTracker(
+                context,
+                scope,
+                leadership,
+                quorum::getCompletedHeartbeat,
+                quorum::isDiskSlow,
+                quorum::describeUnconfirmedHistory);
         recoveryTrimmer = new RecoveryTrimmer(context, scope, leadership, quorum);
         appender = new PayoutAppender(state, commitLog);
         writes = new WriteHandler(context, scope, commitLog, appender);

@@ -47,7 +47,13 @@ final class RecoveryTrimmer {
         this.context = context;
         this.leadership = leadership;
         this.quorum = quorum;
-        followers = new FollowerTracker(context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow);
+        followers = new FollowerTracker(
+                context,
+                scope,
+                leadership,
+                quorum::getCompletedHeartbeat,
+                quorum::isDiskSlow,
+                quorum::describeUnconfirmedHistory);
     }
 
     /** Names the way out of the waits that no trimming can end. See journal/witness-stalls.md. */

@@ -280,7 +280,7 @@ final class WitnessShard {
                 .setRound(append.getRound())
                 .setSpace(capacity.computeSpace())
                 .setUsedCapacityPercent(capacity.computeUsedPercent());
-        if (acceptGrant(append.getGrant())) {
+        if (!isFromForkedPrimary(append) && acceptGrant(append.getGrant())) {
             adoptHistory(history);
             capacity.recordBacklog(shard, append.getBacklogCount());
             adoptMembership(append.getMembership());
@@ -311,6 +311,24 @@ final class WitnessShard {
                     .setEmpty(!storage.getMetadata().getAdmittedOnce())
                     .build());
         });
+    }
+
+    /**
+     * Returns whether {@code append} is from a primary that has no quorum, has not sealed this witness, and lacks a record that
+     * may be committed. Its higher epoch number may be of a history that a rollback has abandoned.
+     */
+    private boolean isFromForkedPrimary(WitnessAppend append) {
+        if (!append.hasUnconfirmedHistory()
+                || append.getGrant().equals(getPromise())
+                || mayHaveDiscardedRecords(append)) {
+            return false;
+        }
+        ShardLog log = getActiveLog();
+        long endPosition = log.getEnd().getPosition();
+        // A restart loses committedPosition.
+        long position =
+                readmitted ? Math.clamp(committedPosition, log.getBase().getPosition(), endPosition) : endPosition;
+        return Ancestry.compare(log.getPointAt(position), append.getUnconfirmedHistory()) == Ancestry.FORK;
     }
 
     private Result appendChunks(WitnessAppend append, WitnessAppendReply.Builder reply) {

@@ -57,6 +57,40 @@ class AbandonedHistoryTest extends ForcedScenario {
         confirmAndSignOff();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+    void fencesAPrimaryThatKeptRunningWithAHigherEpoch(long seed, boolean returnsWithPowerCut) {
+        List<String> abandonedKeys = rollBackOtherMachines(
+                seed, () -> awaitPromotionAfter(() -> operator.switchOver(0, westReplica.getName())));
+        List<String> newKeys = writePayouts(2);
+        assertThat(westReplica.getNode().isPrimary()).isTrue();
+        assertThat(westReplica.getNode().getKnownEpoch())
+                .isGreaterThan(getModel().getEpoch());
+        Machine currentPrimary = cluster.getPrimary(0);
+        if (returnsWithPowerCut) {
+            List<Machine> machines = cluster.getOtherMachines(List.of(westReplica));
+            machines.forEach(Machine::cutPower);
+            machines.forEach(Machine::start);
+        }
+
+        isolation.remove();
+        runUntil("the forked primary steps down", () -> !westReplica.getNode().isPrimary());
+
+        if (returnsWithPowerCut) {
+            runUntil(
+                    "a restore epoch starts", () -> getNewestLedger().getStart().hasRestore());
+            cluster.runFor(3_000);
+            confirmAndSignOff();
+        } else {
+            assertThat(currentPrimary.getNode().isPrimary()).isTrue();
+        }
+        cluster.runFor(2 * OBSERVATION_MS);
+        ShardState state = westReplica.getNode().getState();
+        assertThat(newKeys).allMatch(key -> state.findPayout(key) != null);
+        assertThat(abandonedKeys).allMatch(key -> state.findPayout(key) == null);
+        operator.setOutboxPaused(0, false);
+    }
+
     @SeededTest
     void provesNoFreshnessBeforeTheReplicaHasReloaded(long seed) {
         rollBackOtherMachines(seed);
@@ -101,11 +135,16 @@ class AbandonedHistoryTest extends ForcedScenario {
 
     /** Returns the keys that only the isolated {@code westReplica} still has. None was sent, so the bank's log agrees. */
     private List<String> rollBackOtherMachines(long seed) {
+        return rollBackOtherMachines(seed, () -> {});
+    }
+
+    private List<String> rollBackOtherMachines(long seed, Runnable abandonedStep) {
         start(seed);
         operator.setOutboxPaused(0, true);
         cluster.runFor(1_000);
         ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(westReplica)));
         startOtherMachines();
+        abandonedStep.run();
         List<String> abandonedKeys = writePayouts(ABANDONED_PAYOUT_COUNT);
         cluster.runFor(2_000);
 

@@ -34,6 +34,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -261,6 +262,16 @@ public final class WitnessQuorum {
         return context.getMonotonicMs() - lastHeartbeatAtMs;
     }
 
+    /**
+     * Returns this node's history with its uncommitted records, if no heartbeat has completed for the failure timeout. The other
+     * processes may have been rolled back meanwhile, and have continued under a lower epoch number. See journal/epoch-ids.md.
+     */
+    public Optional<LogSummary> describeUnconfirmedHistory() {
+        return getSilenceMs() > context.getSetting(Setting.FAILURE_TIMEOUT_MS)
+                ? Optional.of(LogSummaries.extendBackward(context.getLog().getSummary(), context.describeHistory()))
+                : Optional.empty();
+    }
+
     /** Returns whether this node's own fsyncs make its commits slow. */
     public boolean isDiskSlow() {
         return diskSlowness.isSlow();
@@ -350,8 +361,9 @@ public final class WitnessQuorum {
     }
 
     private WitnessAppend.Builder createAppend(WitnessLink link) {
-        return createSpaceFlags()
-                .setGrant(leadership.shardRecord().getGrant())
+        WitnessAppend.Builder append = createSpaceFlags();
+        describeUnconfirmedHistory().ifPresent(append::setUnconfirmedHistory);
+        return append.setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
                 .setCommittedPosition(context.getLog().getCommittedPosition())
                 .setRound(round)

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.HistoryVerdict;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.PrimaryHealth;
 import dev.payoutdb.core.proto.ReadCluster;
@@ -21,12 +22,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A primary's view of its followers: who is the standby, and how far each region has fsynced the log. */
@@ -48,6 +51,7 @@ public final class FollowerTracker {
     private final Leadership leadership;
     private final LongSupplier completedHeartbeat;
     private final BooleanSupplier isDiskSlow;
+    private final Supplier<Optional<LogSummary>> unconfirmedHistory;
     private final QuarantineTimer quarantine;
     private final Map<String, Progress> followers = new HashMap<>();
     /** For each follower, the oldest observation that it may not have reached yet. */
@@ -63,13 +67,15 @@ public final class FollowerTracker {
             Scope scope,
             Leadership leadership,
             LongSupplier completedHeartbeat,
-            BooleanSupplier isDiskSlow) {
+            BooleanSupplier isDiskSlow,
+            Supplier<Optional<LogSummary>> unconfirmedHistory) {
         quarantine = new QuarantineTimer(context);
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;
         this.completedHeartbeat = completedHeartbeat;
         this.isDiskSlow = isDiskSlow;
+        this.unconfirmedHistory = unconfirmedHistory;
         startedAtMs = context.getMonotonicMs();
     }
 
@@ -132,6 +138,7 @@ public final class FollowerTracker {
     }
 
     private void sendAnnouncement(String follower, PrimaryAnnouncement.Builder announcement) {
+        unconfirmedHistory.get().ifPresent(announcement::setUnconfirmedHistory);
         context.send(follower, context.createMessage().setPrimaryAnnouncement(announcement));
     }
 
