@@ -52,6 +52,9 @@ The simulation's monitor forgot a rolled-back branch, so no test could restart a
 
 One later seed timed out without a fault of the protocol. A restoring shard read pages of 14 receipts while the harness had already resumed another shard under load, so one pass over two banks' logs took over 30 s. The harness now stops the load before it resumes.
 
+Another seed left a shard without a primary. The evidence reaches back as far as any witness's log, and showed a returned node on a fork. But two witnesses had trimmed beyond that fork,
+so only one contradicted the node, which blocked every candidate. Each log is now extended backward by the others before it is counted.
+
 Two mistakes were found in other ways.
 
 - **A surviving mutant showed a needless rule, and a missing one.** A fork with a higher epoch ignores the primary's announcements, so two special cases let it follow a lower epoch. Removing one failed no test, because

@@ -4,6 +4,7 @@ import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import java.util.Comparator;
+import java.util.List;
 
 /** Compares logs by their summaries. Two logs that share a record, with its epoch ID, share everything before it. */
 public final class LogSummaries {
@@ -87,6 +88,17 @@ public final class LogSummaries {
                         start.getEpoch() > base.getEpoch() || other.getBase().equals(base))
                 .forEach(extended::addEpochStarts);
         return extended.build();
+    }
+
+    /** Returns {@code selected} with the earlier records that {@code logs} have without a gap. */
+    public static LogSummary extendBackward(LogSummary selected, List<LogSummary> logs) {
+        LogSummary extended = selected;
+        for (LogSummary log : logs.stream()
+                .sorted(Comparator.comparingLong(log -> -log.getBase().getPosition()))
+                .toList()) {
+            extended = extendBackward(extended, log);
+        }
+        return extended;
     }
 
     /** Returns the summary of the positions {@code (afterPosition, endPosition]}, which {@code log} retains. */

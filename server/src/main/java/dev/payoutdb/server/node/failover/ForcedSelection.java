@@ -72,7 +72,7 @@ final class ForcedSelection {
         List<LogSummary> logs =
                 Stream.concat(otherLogs.stream(), Stream.of(ownLog)).toList();
         return logs.stream()
-                .map(log -> SealQuorum.extendBackward(log, logs))
+                .map(log -> LogSummaries.extendBackward(log, logs))
                 .filter(log -> LogSummaries.contains(log, committed) && byRank.compare(log, ownLog) > 0)
                 .max(byRank)
                 .orElse(ownLog);

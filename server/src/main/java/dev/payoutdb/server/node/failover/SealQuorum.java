@@ -5,7 +5,6 @@ import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 
 /** Decides whether the answers of some witnesses are sure to include every committed record. */
@@ -68,18 +67,7 @@ final class SealQuorum {
                 .map(WitnessStatus::getLog)
                 .max(LogSummaries.BY_END)
                 .orElseThrow();
-        return extendBackward(
+        return LogSummaries.extendBackward(
                 selected, current.stream().map(WitnessStatus::getLog).toList());
-    }
-
-    /** Returns {@code selected} with the earlier records that {@code logs} have without a gap. */
-    static LogSummary extendBackward(LogSummary selected, List<LogSummary> logs) {
-        LogSummary extended = selected;
-        for (LogSummary log : logs.stream()
-                .sorted(Comparator.comparingLong(log -> -log.getBase().getPosition()))
-                .toList()) {
-            extended = LogSummaries.extendBackward(extended, log);
-        }
-        return extended;
     }
 }

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.HistoryVerdict;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.server.protocol.Ancestry;
+import dev.payoutdb.server.protocol.LogSummaries;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,9 +36,13 @@ public final class ForkDetector {
         compared = committed.get().getPosition() == 0;
     }
 
-    /** Returns whether two of {@code witnessLogs} fork from {@code history}. One alone may only have an uncommitted tail. */
+    /**
+     * Returns whether two of {@code witnessLogs} fork from {@code history}. One alone may only have an uncommitted tail. A log that is
+     * trimmed beyond the fork counts if another witness still has the records before its base.
+     */
     public static boolean isContradicted(LogSummary history, List<LogSummary> witnessLogs) {
         return witnessLogs.stream()
+                        .map(log -> LogSummaries.extendBackward(log, witnessLogs))
                         .filter(log -> Ancestry.compare(history, log) == Ancestry.FORK)
                         .count()
                 >= WITNESS_QUORUM;
