@@ -90,3 +90,8 @@ an entry before the stored cursor had arrived before the shard stored that curso
 
 `BankLogCheckTest` has each fault, also across a failover and a restore. Every random run checks that no receipt is falsely reported, and some end with an unlogged receipt and a changed entry. The random runs have no descending log,
 because their audit expects late receipts within minutes. `BankLogIT` repeats two faults on real processes. The check was not measured at the target's load.
+
+## An idle shard never stopped committing
+
+Each lookup of the rereading moved `reread_index`, and every read of the log then committed it. 8 of 3,000 random seeds failed, because no instant came at which every follower had stored the whole log.
+The index now goes along with any other progress, and causes a commit by itself only every 10 minutes. A new primary repeats at most that much of a pass.

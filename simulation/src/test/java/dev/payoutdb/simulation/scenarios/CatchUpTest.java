@@ -253,6 +253,8 @@ class CatchUpTest extends Scenario {
     void listsWhatOnlyASealedPrimaryHasHeardOf(long seed) {
         start(seed);
         List<String> keys = writeGap();
+        network.dropPackets(packet ->
+                packet.envelope().getCoordinatorRequest().hasTakeEpoch() && !packet.involves(standby.getName()));
         // The first candidacy seals the witnesses, and its process ends before the epoch start.
         PacketFilter appends = network.dropPackets(matchFrom(standby, MessageCase.WITNESS_APPEND));
         PacketFilter reports = network.dropPackets(matchTo(firstPrimary, MessageCase.FOLLOWER_REPORT));

@@ -514,17 +514,16 @@ final class ReceiptLogScans {
             OriginRules.updateEcho(
                     state, builder, page.getEchoesOrigins(), isEchoDisproven, commitLog.getEndPosition());
             log.check().writeProgress(builder);
-            log.rereader().writeProgress(builder);
-            ReceiptLogProgress progress = builder.setReadAfterPosition(
-                            endsFirstRead ? startPosition : committed.getReadAfterPosition())
+            builder.setReadAfterPosition(endsFirstRead ? startPosition : committed.getReadAfterPosition())
                     .setCursor(page.getLogCursor())
                     .setStableCursor(stableCursor)
                     .setKeylessCount(keylessCount)
                     .setKeylessGeneration(keylessGeneration)
                     .clearKeylessFingerprints()
                     .addAllKeylessFingerprints(keylessFingerprints)
-                    .setHasReachedEnd(committed.getHasReachedEnd() || reachesEnd)
-                    .build();
+                    .setHasReachedEnd(committed.getHasReachedEnd() || reachesEnd);
+            log.rereader().writeProgress(builder, !builder.build().equals(committed));
+            ReceiptLogProgress progress = builder.build();
             if (!progress.equals(committed) && !restoreDetector.isRestoreDetected()) {
                 commitLog.append(LogRecord.newBuilder().setReceiptLogProgress(progress));
             }

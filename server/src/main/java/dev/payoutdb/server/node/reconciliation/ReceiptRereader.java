@@ -30,6 +30,9 @@ final class ReceiptRereader {
     /** A shard pauses for at most this many intervals of the log's reading, or for the lag bound if that is longer. */
     private static final int MAX_PAUSE_INTERVAL_COUNT = 5;
 
+    /** A new primary repeats at most this much of a pass. */
+    private static final long MAX_UNSAVED_MS = 600_000;
+
     private final ShardContext context;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
@@ -48,6 +51,7 @@ final class ReceiptRereader {
     /** The keys that the last lookup lacked. The next one repeats it, because a single answer may be from another server. */
     private Set<String> suspectedKeys = Set.of();
 
+    private long savedAtMs;
     private boolean running;
 
     ReceiptRereader(
@@ -62,11 +66,17 @@ final class ReceiptRereader {
         this.storedReceipts = storedReceipts;
         this.provider = provider;
         state = context.getState();
+        savedAtMs = context.getMonotonicMs();
         rereadIndex = state.getUnexplainedReceipts().getProgress(provider).getRereadIndex();
     }
 
-    void writeProgress(ReceiptLogProgress.Builder progress) {
-        progress.setRereadIndex(rereadIndex);
+    /** Adds the index to {@code progress} if {@code isCommitDue}, or after {@link #MAX_UNSAVED_MS}, so that an idle shard rarely commits. */
+    void writeProgress(ReceiptLogProgress.Builder progress, boolean isCommitDue) {
+        long nowMs = context.getMonotonicMs();
+        if (isCommitDue || nowMs - savedAtMs >= MAX_UNSAVED_MS) {
+            savedAtMs = nowMs;
+            progress.setRereadIndex(rereadIndex);
+        }
     }
 
     /** Rereads the next receipts through {@code endPosition}, which are older than {@code lagBoundMs}, unless it is too early. */
