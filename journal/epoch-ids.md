@@ -77,6 +77,8 @@ their logs. Payouts that were acknowledged after the rollback were then lost, an
 | A witness takes no new grant from a primary without a quorum | It also refuses a current primary that needs the witness which its seal had missed. |
 | **That primary sends its history, and a witness takes a new grant unless it contradicts that history** | Chosen. Nothing is added while heartbeats complete. Nodes apply the same test to announcements, which would depose the current primary. |
 
+One more seed then failed: before it was fenced, that primary had given its epochs to a router, which answered lost tokens with `not_found`. A primary without a quorum now withholds them, so the router asks the shard.
+
 A readmitted witness compares its committed position. One that has restarted has forgotten it, and compares its log's end. So it wrongly refuses a current primary if it has an uncommitted tail, has missed the seal,
 and a second witness is down. The shard then waits for that witness. No check of the simulation was changed.
 

@@ -246,7 +246,7 @@ final class Primary implements NodeRole, WitnessRetention {
     }
 
     /** Returns whether heartbeats complete, so that an appended write would probably commit. */
-    private boolean isCommitting() {
+    boolean isCommitting() {
         return quorum.getSilenceMs() <= 2 * context.getSetting(Setting.FAILURE_TIMEOUT_MS);
     }
 

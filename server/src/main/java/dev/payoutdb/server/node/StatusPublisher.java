@@ -33,19 +33,23 @@ final class StatusPublisher {
             context.observers().recordReport(peer, request.getStatusQuery().getReachability());
         }
         if (primary == null || !request.getStatusQuery().getConfirmEpoch()) {
-            sendReply(peer, request, statusSource.get());
+            sendReply(peer, request, primary, statusSource.get());
         } else if (primary.canConfirmEpoch()) {
-            primary.confirmEpoch(() -> sendReply(peer, request, statusSource.get()));
+            primary.confirmEpoch(() -> sendReply(peer, request, primary, statusSource.get()));
         } else {
             NodeStatus.Builder status = statusSource.get().toBuilder();
             status.getPrimaryStatusBuilder().setUnconfirmed(true);
-            sendReply(peer, request, status.build());
+            sendReply(peer, request, primary, status.build());
         }
     }
 
-    private void sendReply(String peer, Envelope request, NodeStatus status) {
+    private void sendReply(String peer, Envelope request, @Nullable Primary primary, NodeStatus status) {
         Envelope.Builder reply = Protos.createReply(request).setNodeStatus(status);
-        if (request.getStatusQuery().getIncludeHistory() && status.hasPrimaryStatus()) {
+        // A primary without a quorum may have outlived a rollback, and a router would accept its lost tokens.
+        if (request.getStatusQuery().getIncludeHistory()
+                && status.hasPrimaryStatus()
+                && primary != null
+                && primary.isCommitting()) {
             LedgerBook ledgers = context.getState().getLedgers();
             reply.getNodeStatusBuilder()
                     .setHistory(ledgers.describeHistory(status.getApplied()))

@@ -92,6 +92,27 @@ class AbandonedHistoryTest extends ForcedScenario {
     }
 
     @SeededTest
+    void givesRoutersNoHistoryOfAPrimaryThatKeptRunning(long seed) {
+        rollBackOtherMachines(seed, () -> awaitPromotionAfter(() -> operator.switchOver(0, westReplica.getName())));
+        PacketFilter appends = network.dropPackets(matchFrom(westReplica, MessageCase.WITNESS_APPEND));
+        List<Packet> queries = recordPackets(matchTo(westReplica, MessageCase.STATUS_QUERY));
+        List<Packet> statuses = recordPackets(matchFrom(westReplica, MessageCase.NODE_STATUS));
+
+        isolation.remove();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(westReplica.getNode().isPrimary()).isTrue();
+        assertThat(queries).anyMatch(query -> query.envelope().getStatusQuery().getIncludeHistory());
+        assertThat(statuses)
+                .isNotEmpty()
+                .noneMatch(status -> status.envelope().getNodeStatus().hasHistory());
+
+        appends.remove();
+        cluster.runFor(2 * OBSERVATION_MS);
+        operator.setOutboxPaused(0, false);
+    }
+
+    @SeededTest
     void provesNoFreshnessBeforeTheReplicaHasReloaded(long seed) {
         rollBackOtherMachines(seed);
         writePayouts(2);
