@@ -44,3 +44,11 @@ A new payout looks up the salvage only while some salvaged payout is missing, so
 `SalvageIT` passes with `-Dsalvage.payouts=200000` on real processes with their default heaps: four sources are read, and the export has 56 MB.
 
 Full witnesses still take salvage records. Otherwise the forked region could not rejoin, and they could never trim.
+
+## Two faults that a model found afterwards
+
+**A repair bypassed the salvage.** The primary holds a forked node's fetch until its payouts are salvaged. But a node with a damaged state loads a snapshot from any peer without a fetch, and then archived its intact log.
+It now waits for the primary, as it does for a search of bodies, if the snapshot has a forced ledger after its log's last epoch. Waiting in every repair was rejected, because a shard may need that repair to get a primary at all.
+A fork of an undetected rollback has no forced ledger, so a repair can still archive it unsalvaged.
+
+**`latest` named the wrong ledger.** The runbook moves the role back after the lost site returns, and `ledger salvage list latest` then reported the switchover's 0 missing payouts. For these commands, `latest` is now the newest incident that has missing payouts.

@@ -82,6 +82,11 @@ public final class LedgerCommand {
             return true;
         }
 
+        /** Returns the ledgers among which {@code latest} is chosen. */
+        List<GapLedger> filterLatestCandidates(List<GapLedger> ledgers) {
+            return ledgers;
+        }
+
         private String resolveLatest(LatestIncident latest, Terminal terminal) {
             List<String> alternatives =
                     isAction() ? latest.listActionAlternatives() : latest.listClockAlternatives(Instant.now());
@@ -112,7 +117,7 @@ public final class LedgerCommand {
                         "The incident may include unavailable shards. Wait for them, or name single ledgers.");
             }
             if (id.equals("latest") && !list.ledgers().isEmpty()) {
-                id = resolveLatest(LatestIncident.find(list.ledgers()), terminal);
+                id = resolveLatest(LatestIncident.find(filterLatestCandidates(list.ledgers())), terminal);
             }
             List<GapLedger> ledgers = list.ledgers().stream()
                     .filter(ledger -> ledger.incidentId().equals(id))

@@ -36,8 +36,19 @@ final class SalvageCommand {
                 .sum();
     }
 
+    /** A source often returns after later promotions, so {@code latest} is the newest incident that has missing payouts. */
+    abstract static class SalvageSelectionCommand extends LedgerCommand.SelectionCommand {
+        @Override
+        List<GapLedger> filterLatestCandidates(List<GapLedger> ledgers) {
+            List<GapLedger> candidates = ledgers.stream()
+                    .filter(ledger -> ledger.salvage().missingCount() > 0)
+                    .toList();
+            return candidates.isEmpty() ? ledgers : candidates;
+        }
+    }
+
     @Command(name = "list", description = "List the salvaged payouts that the shards still lack.")
-    static final class ListCommand extends LedgerCommand.SelectionCommand {
+    static final class ListCommand extends SalvageSelectionCommand {
         @Option(
                 names = "--limit",
                 paramLabel = "N",
@@ -86,7 +97,7 @@ final class SalvageCommand {
             name = "export",
             description =
                     "Write the payable ones, with their keys and whole account numbers, as a file for payoutdb pay.")
-    static final class ExportCommand extends LedgerCommand.SelectionCommand {
+    static final class ExportCommand extends SalvageSelectionCommand {
         @Option(
                 names = {"-o", "--output"},
                 required = true,
@@ -144,7 +155,7 @@ final class SalvageCommand {
     @Command(
             name = "dismiss",
             description = "State that the salvaged payouts which the shards still lack are not to be paid. Asks first.")
-    static final class DismissCommand extends LedgerCommand.SelectionCommand {
+    static final class DismissCommand extends SalvageSelectionCommand {
         @Mixin
         ReasonOption reason;
 

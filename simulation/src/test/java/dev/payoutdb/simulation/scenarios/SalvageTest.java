@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.SalvageStatus;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.audit.ShardListing;
@@ -80,6 +81,25 @@ class SalvageTest extends ForcedScenario {
 
         assertThat(countPath("fetch.diverged")).isZero();
         pages.remove();
+        awaitSalvage(keys);
+        runUntil(
+                "the node reloads",
+                () -> eastReplica.getNode().getState().getApplied().getEpoch()
+                        == getModel().getEpoch());
+    }
+
+    @SeededTest
+    void readsTheLogOfAForkedNodeBeforeItsLostStateIsRepaired(long seed) {
+        startWithOneRegion(seed, 1);
+        List<String> keys = writeUnsentPayoutsInEast(3);
+        forceFailoverKeeping(eastReplica);
+        eastReplica.damageStore(store -> store.damageRow(ShardState.getHeaderKey()));
+        PacketFilter pages = network.dropPackets(matchFrom(eastReplica, MessageCase.SALVAGE_PAGE));
+
+        eastReplica.start();
+        cluster.runFor(OBSERVATION_MS);
+        pages.remove();
+
         awaitSalvage(keys);
         runUntil(
                 "the node reloads",

@@ -22,13 +22,13 @@ public final class LogDiscardGuard {
      * Returns whether the log up to {@code position} may be discarded.
      *
      * @param header that of the state that remains
-     * @param hasUnresolvedEntries whether a ledger of that state has an entry without its body
+     * @param mayLackRecords whether that state has a ledger entry without its body, or may lack payouts of the log
      */
-    boolean mayDiscardThrough(long position, StateHeaderOrBuilder header, boolean hasUnresolvedEntries) {
+    boolean mayDiscardThrough(long position, StateHeaderOrBuilder header, boolean mayLackRecords) {
         // Only the next epoch's ledger lists the records of a gap that is partly applied.
         boolean isInGap = header.getFirstBodilessPosition() != 0;
         long requiredEpoch = header.getApplied().getEpoch() + (isInGap ? 1 : 0);
         boolean isSearched = searchedEpoch >= requiredEpoch && searchedPosition >= position;
-        return isSearched || !(hasUnresolvedEntries || isInGap);
+        return isSearched || !(mayLackRecords || isInGap);
     }
 }

@@ -177,7 +177,9 @@ public final class SnapshotLoader implements StateTransfer.Listener {
         LogPoint applied = header.getApplied();
         awaitsBodySearch = !isInLog(applied)
                 && !discardGuard.mayDiscardThrough(
-                        context.getLog().getCommittedPosition(), header, ShardState.lacksStagedBodies(store));
+                        context.getLog().getCommittedPosition(),
+                        header,
+                        ShardState.lacksStagedBodies(store) || mayHaveUnsalvagedPayouts());
         if (awaitsBodySearch && context.stateMachine().isRepairing() && context.getMonotonicMs() < deadlineMs) {
             StateTransfer completed = requireNonNull(transfer);
             nodeScope.schedule(BODY_SEARCH_POLL_INTERVAL_MS, () -> {
@@ -188,7 +190,7 @@ public final class SnapshotLoader implements StateTransfer.Listener {
             return;
         }
         if (awaitsBodySearch) {
-            onFailed("it has unresolved payouts, and the primary has not searched this node's log for their bodies");
+            onFailed("the primary has not searched this node's log for payouts and bodies that the shard lacks");
             return;
         }
         if (!canInstall(applied)) {
@@ -209,6 +211,14 @@ public final class SnapshotLoader implements StateTransfer.Listener {
         log.archiveAfter(archivesLog ? log.getBase().getPosition() : log.getCommittedPosition());
         installing = true;
         context.stateMachine().beginReload(() -> installStaged(archivesState));
+    }
+
+    /** A repair takes its snapshot from any peer, so no primary has compared this log with the history after a forced failover. */
+    private boolean mayHaveUnsalvagedPayouts() {
+        ShardLog log = context.getLog();
+        return context.stateMachine().isRepairing()
+                && log.getEnd().getPosition() > log.getBase().getPosition()
+                && ShardState.hasStagedForcedLedgerAfter(store, log.getEnd().getEpoch());
     }
 
     @Override

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.GapStatus;
@@ -46,6 +47,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard. Code outside this package and its subpackages only reads it. */
@@ -448,6 +450,19 @@ public final class ShardState implements StateView {
 
     /** Returns whether the staged snapshot has a ledger entry without its body, also a closed one, which a reissue would need. */
     public static boolean lacksStagedBodies(KeyValueStore store) {
+        return hasStagedLedger(
+                store,
+                ledger -> ledger.getTotalsList().stream()
+                        .anyMatch(total -> total.getGapStatus() == GapStatus.UNRESOLVED && total.getCount() > 0));
+    }
+
+    /** Returns whether the history of the staged snapshot has had a forced failover or a restore after {@code epoch}. */
+    public static boolean hasStagedForcedLedgerAfter(KeyValueStore store, long epoch) {
+        return hasStagedLedger(
+                store, ledger -> ledger.getNewEpoch() > epoch && EpochStarts.hasUnknownRange(ledger.getStart()));
+    }
+
+    private static boolean hasStagedLedger(KeyValueStore store, Predicate<StoredLedger> predicate) {
         byte[] startKey = {StateLayout.LEDGER_PREFIX};
         while (true) {
             List<KeyValueStore.Row> rows = store.scanStaged(startKey, 1);
@@ -455,8 +470,7 @@ public final class ShardState implements StateView {
                 return false;
             }
             KeyValueStore.Row row = rows.getFirst();
-            if (Protos.parse(StoredLedger.parser(), row.value()).getTotalsList().stream()
-                    .anyMatch(total -> total.getGapStatus() == GapStatus.UNRESOLVED && total.getCount() > 0)) {
+            if (predicate.test(Protos.parse(StoredLedger.parser(), row.value()))) {
                 return true;
             }
             startKey = Arrays.copyOf(row.key(), row.key().length + 1);
