@@ -42,3 +42,10 @@ its length, which covers machines that are resumed from snapshots of their memor
 - **A record in the middle of a recovery.** A new anchor got a commit of its own between the epoch start and the result. Anchors now wait for the sign-off.
 - **Tests that built a backlog by disconnecting the bank** got the full wait. Those with a long lag bound now pause the outbox instead.
 - **The random runs paid at the wrong bank.** In 5 of 80 seeds the provider had changed, and the simulated manual payment went to the retired one. That was the harness's fault, and it shows a limit: the guard reads only the bank in force.
+
+A model that reviewed the first version found three more ways to pay twice:
+
+- **Another account.** A delivery that names another `account_id` reaches its payout only through the shard of its key. The read now waits for the other shards, but only for 15 s, because otherwise one dead shard and one lost
+  connection would stop the whole cluster. Giving every shard every receipt needs no waiting, but multiplies the read by the number of shards.
+- **A failover right after a resume.** The required read was in memory for up to 250 ms. The resume's own record now stores it.
+- **Every submission is throttled, and reads pass.** Refusals did not count as failures, so the backlog followed the first acceptance. After 5 s of refusals only trial payouts are sent, and an acceptance starts the wait.

@@ -14,8 +14,14 @@ import java.util.stream.Stream;
  * that has also proven the bank, so an anchor never moves to another server's receipt.
  */
 final class BankAnchors {
+    private static final int MAX_FAILURES = 2;
+
     private List<AnchorReceipt> candidates = List.of();
     private long candidatesDueAtMs;
+    private int failureCount;
+
+    /** The last probe with a candidate has failed, so the next one shows whether the bank rejects the candidate's key. */
+    private boolean omitsCandidates;
 
     /** The newest anchors that the last proof returned. */
     private List<AnchorReceipt> anchors = List.of();
@@ -30,6 +36,7 @@ final class BankAnchors {
             return;
         }
         candidatesDueAtMs = dueAtMs;
+        failureCount = 0;
         candidates = receipts.reversed().stream()
                 .filter(receipt -> receipt.getInvalidReason().isEmpty()
                         && receipt.getReturnedReceiptId().isEmpty()
@@ -44,12 +51,15 @@ final class BankAnchors {
     }
 
     boolean hasDueCandidates(long nowMs) {
-        return !candidates.isEmpty() && nowMs >= candidatesDueAtMs;
+        return !omitsCandidates && !candidates.isEmpty() && nowMs >= candidatesDueAtMs;
     }
 
     /** Returns a key that the bank has accepted, although its receipt may not be visible yet. */
     Optional<String> findCandidateKey() {
-        return candidates.stream().map(AnchorReceipt::getIdempotencyKey).findFirst();
+        return candidates.stream()
+                .filter(_ -> !omitsCandidates)
+                .map(AnchorReceipt::getIdempotencyKey)
+                .findFirst();
     }
 
     /** Returns what a proof that begins now looks up. */
@@ -66,8 +76,17 @@ final class BankAnchors {
     /** Records that the proven bank has answered the lookup of {@code lookedUp} with {@code receipts}. */
     void recordProof(List<AnchorReceipt> lookedUp, List<Receipt> receipts) {
         anchors = BankIdentities.selectNewest(lookedUp.stream().filter(anchor -> containsAnchor(receipts, anchor)));
+        omitsCandidates = false;
         if (lookedUp.containsAll(candidates)) {
             candidates = List.of();
+        }
+    }
+
+    /** Records that a probe of {@code keys} has failed. A candidate from the log may have a key of another channel's form. */
+    void recordFailure(List<String> keys) {
+        if (candidates.stream().anyMatch(candidate -> keys.contains(candidate.getIdempotencyKey()))) {
+            omitsCandidates = true;
+            candidates = ++failureCount < MAX_FAILURES ? candidates : List.of();
         }
     }
 

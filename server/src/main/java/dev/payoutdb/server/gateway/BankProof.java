@@ -59,7 +59,7 @@ final class BankProof {
 
     /** One probe, and what it must prove. */
     private record Attempt(
-            Set<BankIdentity> identities, List<AnchorReceipt> anchors, boolean isLookup, List<Waiter> waiters) {}
+            Set<BankIdentity> identities, List<AnchorReceipt> anchors, List<String> keys, List<Waiter> waiters) {}
 
     private final Environment environment;
     private final BankProvider adapter;
@@ -291,8 +291,7 @@ final class BankProof {
                     .stream()
                     .toList();
         }
-        Attempt attempt =
-                new Attempt(streamIdentities().collect(Collectors.toSet()), lookedUp, !keys.isEmpty(), takeWaiters());
+        Attempt attempt = new Attempt(streamIdentities().collect(Collectors.toSet()), lookedUp, keys, takeWaiters());
         attemptCount++;
         isRenewing = permitsSubmission();
         isRunning = true;
@@ -314,7 +313,10 @@ final class BankProof {
                 waiters.addAll(0, attempt.waiters());
                 return;
             }
-            case ReadResult.Failed(String reason) -> recordFailure("The probe failed: " + reason, false);
+            case ReadResult.Failed(String reason) -> {
+                anchors.recordFailure(attempt.keys());
+                recordFailure("The probe failed: " + reason, false);
+            }
             case ReadResult.Page page -> evaluateAnswer(attempt, page.receipts());
         }
         Optional<String> outcome = Optional.of(failure).filter(reason -> !reason.isEmpty());
@@ -351,7 +353,7 @@ final class BankProof {
         nextAttemptAtMs = Long.MIN_VALUE;
         coversAllIdentities = streamIdentities().allMatch(this::isCovered);
         isRequested |= !coversAllIdentities;
-        isValid = attempt.isLookup() && !isRequested;
+        isValid = !attempt.keys().isEmpty() && !isRequested;
     }
 
     private void recordFailure(String reason, boolean isOtherBank) {

@@ -193,7 +193,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private void becomeActive(Runnable onActive) {
         recovery.transitionTo(Phase.FENCING);
         context.listen(scope, appender);
-        outbox.start(reconciler::requestLogCoverage);
+        outbox.start(reconciler.createLogReader());
         reconciler.start(
                 Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
                         .toList(),

@@ -112,7 +112,10 @@ public final class FinalAudit {
                                 shard,
                                 listing.orElseThrow().payouts())
                         .verifyPayouts();
-                LedgerAudit.verifyLedgers(cluster.getModel(shard), listing.orElseThrow());
+                LedgerAudit.verifyLedgers(
+                        cluster.getModel(shard),
+                        listing.orElseThrow(),
+                        cluster.getBank().getForeignKeys());
                 ReplicaAudit.verifyReplicas(cluster, shard, listing.orElseThrow());
                 SalvageAudit.verifySalvage(cluster, shard, listing.orElseThrow());
                 verifyWitnessesReadmitted(shard);

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.audit;
 
+import java.util.Set;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -21,7 +22,8 @@ import java.util.function.Function;
 final class LedgerAudit {
     private LedgerAudit() {}
 
-    static void verifyLedgers(LogModel model, ShardListing listing) {
+    /** A ledger may list {@code foreignKeys}, which were paid outside the cluster, as contradictions. */
+    static void verifyLedgers(LogModel model, ShardListing listing, Set<String> foreignKeys) {
         List<Long> listedEpochs = listing.ledgers().stream()
                 .map(StoredLedger::getNewEpoch)
                 .sorted()
@@ -34,7 +36,7 @@ final class LedgerAudit {
                 model.getLedgers().keySet());
         for (StoredLedger ledger : listing.ledgers()) {
             List<StoredPayout> entries = requireNonNull(listing.entries().get(ledger.getNewEpoch()));
-            verifyLedger(model, ledger, entries);
+            verifyLedger(model, ledger, entries, foreignKeys);
         }
         for (StoredPayout payout : listing.payouts()) {
             String key = payout.getEvidence().getIdempotencyKey();
@@ -56,7 +58,8 @@ final class LedgerAudit {
         }
     }
 
-    private static void verifyLedger(LogModel model, StoredLedger ledger, List<StoredPayout> entries) {
+    private static void verifyLedger(
+            LogModel model, StoredLedger ledger, List<StoredPayout> entries, Set<String> foreignKeys) {
         LedgerModel expected = requireNonNull(model.getLedgers().get(ledger.getNewEpoch()));
         List<String> keys = entries.stream()
                 .map(entry -> entry.getEvidence().getIdempotencyKey())
@@ -71,7 +74,7 @@ final class LedgerAudit {
         verify(ledger.getSignedOffAtMs() != 0, "ledger-not-signed-off", "%s", ledger);
         verify(ledger.hasComparison() || keys.isEmpty(), "ledger-not-compared", "%s", ledger);
         verify(
-                (ledger.getContradictionCount() == 0 && ledger.getComparison().getMismatchCount() == 0)
+                (ledger.getContradictionsList().stream().allMatch(found -> foreignKeys.contains(found.getIdempotencyKey())) && Math.max(ledger.getContradictionCount(), ledger.getComparison().getMismatchCount()) <= foreignKeys.size())
                         || model.getLedgers().values().stream().anyMatch(LedgerModel::isForced),
                 "false-contradiction",
                 "%s",

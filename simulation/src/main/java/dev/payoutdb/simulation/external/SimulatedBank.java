@@ -61,6 +61,7 @@ public final class SimulatedBank {
     private final Set<String> disconnectedGateways = new HashSet<>();
     private final List<BiConsumer<String, PayoutRequest>> sendObservers = new ArrayList<>();
     private final Set<String> unacceptableKeys = new HashSet<>();
+    private final Set<String> malformedKeys = new HashSet<>();
 
     private final Set<String> refusedKeys = new HashSet<>();
     private final Multiset<String> soleRejections = HashMultiset.create();
@@ -165,6 +166,10 @@ public final class SimulatedBank {
     public void expireCursors() {
         cursorsExpired = true;
     }
+
+    public Set<String> getForeignKeys() {
+ return Set.copyOf(foreignKeys);
+ }
 
     public boolean isForeign(String idempotencyKey) {
         return foreignKeys.contains(idempotencyKey);
@@ -356,12 +361,20 @@ public final class SimulatedBank {
         disturbsProbes = true;
     }
 
+    /** Makes every probe with {@code idempotencyKey} fail, as for a key of another channel's form. */
+    public void rejectProbesOf(String idempotencyKey) {
+        malformedKeys.add(idempotencyKey);
+    }
+
     boolean areProbesDisturbed() {
         return disturbsProbes;
     }
 
     BankProvider.ReadResult answerProbe(List<String> idempotencyKeys) {
         world.trace().countPath("bank.probe");
+        if (idempotencyKeys.stream().anyMatch(malformedKeys::contains)) {
+            return new BankProvider.ReadResult.Failed("HTTP status 400");
+        }
         if (disturbsProbes && lookupOverride != null) {
             return lookupOverride;
         }

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.scenarios;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Contradiction;
@@ -24,6 +25,8 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries of the bank's log that differ from what was sent, or from what the API defines. */
 class BankEchoTest extends ForcedScenario {
@@ -316,4 +319,24 @@ class BankEchoTest extends ForcedScenario {
     @Override
     @AfterEach
     void auditFinalState() {}
+
+    @ParameterizedTest(name = "sharesScan={0}")
+    @ValueSource(booleans = {false, true})
+    void opensAConflictForADishonorWithoutAKey(boolean sharesScan) {
+        start(SEED);
+        String key = writePayout();
+        awaitState(key, PayoutState.PAID);
+        Receipt returned = createReturnWithoutEcho(key).build();
+        bank.addLogEntry(returned);
+        if (!sharesScan) {
+            awaitPayout(key, StoredPayout::hasBankReturn);
+        }
+
+        bank.addLogEntry(BankProvider.createReturnWithoutEcho("", "dishonor", returned.getReceiptId(), "R68", true));
+
+        StoredPayout payout = awaitPayout(key, row -> row.hasBankReturn() && row.getConflictOpen());
+        assertThat(PayoutOutcomes.getWageStatus(payout).isPayable()).isFalse();
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(readPayout(key).getConflictingReceiptsList()).isEqualTo(payout.getConflictingReceiptsList());
+    }
 }

@@ -214,4 +214,18 @@ class BankIdentityTest extends Scenario {
         assertThat(getIdentity(0).getAnchorsList()).isEmpty();
         runUntil("the shard has an anchor", () -> getIdentity(0).getAnchorsCount() > 0);
     }
+
+    @SeededTest
+    void paysAlthoughTheBankRejectsTheKeyOfTheLastEntryOfItsLog(long seed) {
+        start(seed, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 1_000));
+        PayoutRequest wire = createRequest();
+        bank.rejectProbesOf(wire.getIdempotencyKey());
+        bank.addForeignReceipt(wire);
+        cluster.runFor(TIMEOUT_MS);
+
+        awaitState(writePayout(), PayoutState.PAID);
+
+        runUntil("the shard has an anchor", () -> getIdentity(0).getAnchorsCount() > 0);
+        assertThat(listGatewayConditions()).isEmpty();
+    }
 }

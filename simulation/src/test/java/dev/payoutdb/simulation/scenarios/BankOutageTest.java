@@ -2,8 +2,10 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -232,5 +234,72 @@ class BankOutageTest extends Scenario {
 
             cluster.runUntil("the payout is sent", 1_500, () -> bank.findReceipt(key) != null);
         }
+    }
+
+    @SeededTest
+    void readsTheLogAfterAResumeThatAFailoverFollows(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        writeRequests();
+        payManually(0);
+        network.dropPackets(matchNewAppends(LogRecord.KindCase.BANK_UPDATE)
+                .and(packet -> packet.source().equals(firstPrimary.getName())));
+        operator.setOutboxPaused(0, false);
+        runUntil(
+                "the resume is applied",
+                () -> !firstPrimary.getNode().getState().getHeader().getOutboxPaused());
+
+        awaitPromotionAfter(firstPrimary::crash);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsForTheShardsThatAttributeAPaymentWithAnotherAccount(long seed) {
+        start(seed, new ClusterConfig().setShardCount(2).set(Setting.RECEIPT_LOG_INTERVAL_MS, 100_000));
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        PayoutRequest request = clients.createRequest(0, 1);
+        String key = write(createSession(), request);
+        bank.addForeignReceipt(request.toBuilder()
+                .setAccountId(clients.createRequest(1, 1).getAccountId())
+                .build());
+
+        operator.setOutboxPaused(0, false);
+
+        awaitPayout(key, StoredPayout::getConflictOpen);
+        assertThat(getModel().findPayout(key).getLastBatch()).isNull();
+    }
+
+    @Test
+    void sendsAfterAResumeAlthoughAnotherShardIsDown() {
+        start(SEED, new ClusterConfig().setShardCount(2));
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        String key = write(createSession(), clients.createRequest(0, 0));
+        cluster.getNodes(1).forEach(Machine::crash);
+
+        operator.setOutboxPaused(0, false);
+
+        awaitReceipts(List.of(key));
+    }
+
+    @Test
+    void waitsOnceASubmissionEndsAnOutageOfRefusals() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        for (int count = 0; count < 20; count++) {
+            writePayout();
+            cluster.runFor(500);
+        }
+        writePayouts(30);
+        writeRequests();
+        payManually(LAG_BOUND_MS);
+
+        bank.clearFaults();
+
+        cluster.runFor(LAG_BOUND_MS);
+        assertPaidByTheManualReceipts();
     }
 }

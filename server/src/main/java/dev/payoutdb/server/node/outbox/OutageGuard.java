@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.outbox;
 
 import static dev.payoutdb.server.node.outbox.BankOutages.NEVER_MS;
+import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.BankAvailability;
 import dev.payoutdb.core.proto.BankUpdate;
@@ -17,7 +18,7 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.HiddenPauseClock;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops new batches after an outage of the bank or a pause of the outbox, until the bank's log has been read. An unread outage is
@@ -32,6 +33,14 @@ public final class OutageGuard {
     private static final long MIN_HIDDEN_PAUSE_MS = 1_000;
     private static final long REPORT_DELAY_MS = 5_000;
 
+    /** Each method returns whether the state has what the bank's log showed at the monotonic {@code untilMs}, and otherwise starts a read. */
+    public interface LogReader {
+        boolean requestOwnCoverage(long untilMs);
+
+        /** Also covers the receipts that only another shard can attribute to this one. */
+        boolean requestClusterCoverage(long untilMs);
+    }
+
     private final ShardContext context;
     private final CommitLog commitLog;
     private final ShardState state;
@@ -39,14 +48,22 @@ public final class OutageGuard {
     private final HiddenPauseClock pauseClock;
 
     private BankOutages outages;
-    private LongPredicate requestLogCoverage = _ -> false;
+    private @Nullable LogReader logReader;
 
     /** Has only the lag bound that the bank stated last. */
     private ReceiptPage statedLagBound = ReceiptPage.getDefaultInstance();
 
     private long coveredUntilMs = NEVER_MS;
     private long failingSinceMs = Long.MAX_VALUE;
-    private UnreadOutage appendedOutage = UnreadOutage.NO_UNREAD_OUTAGE;
+
+    /** The end of a short run of lost requests, until this shard has read the log since. */
+    private long ownReadAfterMs = NEVER_MS;
+
+    /** The first and the last refusal since the bank last accepted a request. */
+    private long firstRefusalAtMs = Long.MAX_VALUE;
+
+    private long lastRefusalAtMs = NEVER_MS;
+    private boolean isAppending;
 
     private boolean wasBankUnused;
 
@@ -59,13 +76,12 @@ public final class OutageGuard {
         outages = new BankOutages(context.getMonotonicMs() - Math.max(0, context.getWallClockMs() - lastHeartbeatAtMs));
     }
 
-    /** {@code requestLogCoverage} returns whether the state has what the bank's log showed at a time, and otherwise starts a read. */
-    void start(Scope scope, LongPredicate requestLogCoverage) {
-        this.requestLogCoverage = requestLogCoverage;
-        appendedOutage = state.getHeader().getBank().getUnreadOutage();
-        if (appendedOutage != UnreadOutage.NO_UNREAD_OUTAGE) {
+    void start(Scope scope, LogReader reader) {
+        logReader = reader;
+        UnreadOutage inherited = state.getHeader().getBank().getUnreadOutage();
+        if (inherited != UnreadOutage.NO_UNREAD_OUTAGE) {
             long nowMs = context.getMonotonicMs();
-            outages = new BankOutages(appendedOutage == UnreadOutage.LONG_OUTAGE ? NEVER_MS : nowMs - 1);
+            outages = new BankOutages(inherited == UnreadOutage.LONG_OUTAGE ? NEVER_MS : nowMs - 1);
             outages.establishOutage(nowMs);
         }
 
@@ -92,12 +108,33 @@ public final class OutageGuard {
     void recordSubmissions(boolean areFailing) {
         long nowMs = context.getMonotonicMs();
         if (!areFailing && failingSinceMs <= nowMs) {
-            // Single lost requests are common, and must not cost a wait each.
             BankOutages.Bounds bounds = getBounds();
-            outages.requireReadAfter(
-                    nowMs + (nowMs - failingSinceMs >= bounds.minOutageMs() ? bounds.lagBoundMs() : 0));
+            if (nowMs - failingSinceMs >= bounds.minOutageMs()) {
+                outages.requireReadAfter(nowMs + bounds.lagBoundMs());
+            } else {
+                // Single lost requests are common, and must not cost a wait each.
+                ownReadAfterMs = nowMs;
+            }
         }
         failingSinceMs = areFailing ? Math.min(failingSinceMs, nowMs) : Long.MAX_VALUE;
+    }
+
+    void recordRefusal() {
+        lastRefusalAtMs = context.getMonotonicMs();
+        firstRefusalAtMs = Math.min(firstRefusalAtMs, lastRefusalAtMs);
+    }
+
+    /** Returns whether the bank has refused every submission for so long that only single trial payouts may be sent. */
+    boolean areAllSubmissionsRefused() {
+        return firstRefusalAtMs <= lastRefusalAtMs - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+    }
+
+    /** Records that the bank has accepted a request of any shard. */
+    void recordAcceptance() {
+        if (areAllSubmissionsRefused()) {
+            outages.requireReadAfter(context.getMonotonicMs() + getBounds().lagBoundMs());
+        }
+        firstRefusalAtMs = Long.MAX_VALUE;
     }
 
     /** Stops new batches until a read that begins now has ended. */
@@ -144,10 +181,13 @@ public final class OutageGuard {
         long readAfterMs = outages.getReadAfterMs(getBounds());
         if (coveredUntilMs < readAfterMs
                 && context.getMonotonicMs() >= readAfterMs
-                && requestLogCoverage.test(readAfterMs)) {
+                && requireNonNull(logReader).requestClusterCoverage(readAfterMs)) {
             coveredUntilMs = readAfterMs;
         }
-        return coveredUntilMs >= readAfterMs && !outages.isOutageEstablished();
+        if (ownReadAfterMs != NEVER_MS && requireNonNull(logReader).requestOwnCoverage(ownReadAfterMs)) {
+            ownReadAfterMs = NEVER_MS;
+        }
+        return coveredUntilMs >= readAfterMs && ownReadAfterMs == NEVER_MS && !outages.isOutageEstablished();
     }
 
     private void commitUnreadOutage() {
@@ -156,14 +196,17 @@ public final class OutageGuard {
         long nowMs = context.getMonotonicMs();
         BankOutages.Bounds bounds = getBounds();
         boolean isLong = outages.isOutageEstablished()
+                || areAllSubmissionsRefused()
                 || failingSinceMs <= nowMs - bounds.minOutageMs()
                 || outages.getReadAfterMs(bounds) - nowMs > bounds.minOutageMs();
         UnreadOutage outage =
                 isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
-        if (outage != appendedOutage) {
-            appendedOutage = outage;
-            commitLog.append(
-                    LogRecord.newBuilder().setBankUpdate(BankUpdate.newBuilder().setUnreadOutage(outage)));
+        if (!isAppending && outage != state.getHeader().getBank().getUnreadOutage()) {
+            isAppending = true;
+            commitLog.awaitApplied(
+                    commitLog.append(LogRecord.newBuilder()
+                            .setBankUpdate(BankUpdate.newBuilder().setUnreadOutage(outage))),
+                    () -> isAppending = false);
         }
     }
 

@@ -30,7 +30,6 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -77,7 +76,8 @@ public final class Outbox implements StateListener {
         this.commitLog = commitLog;
         state = context.getState();
         pullers = new Pullers(context, this::recordAcceptance);
-        refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections);
+        refusals = new RefusalVerifier(
+                context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard::recordRefusal);
         queue = new SendQueue(
                 state, new RetainedRows(context.environment().loop(), scope, state), context::getWallClockMs);
     }
@@ -95,9 +95,8 @@ public final class Outbox implements StateListener {
         scope.repeat(EXPIRY_INTERVAL_MS, this::expirePulls);
     }
 
-    /** {@code requestLogCoverage} is as in {@link OutageGuard#start}. */
-    public void start(LongPredicate requestLogCoverage) {
-        outageGuard.start(scope, requestLogCoverage);
+    public void start(OutageGuard.LogReader logReader) {
+        outageGuard.start(scope, logReader);
         started = true;
         wasPaused = state.getHeader().getOutboxPaused();
         context.listen(scope, queue);
@@ -164,6 +163,7 @@ public final class Outbox implements StateListener {
     private void recordAcceptance() {
         refusals.recordAcceptance();
         rejections.recordAcceptance();
+        outageGuard.recordAcceptance();
     }
 
     private boolean isIsolated(List<String> members) {
@@ -212,7 +212,7 @@ public final class Outbox implements StateListener {
             return;
         }
         Puller puller = pullers.findNextSender(providerInForce.get());
-        boolean isFull = refusals.isFull();
+        boolean isFull = refusals.isFull() || outageGuard.areAllSubmissionsRefused();
         while (puller != null
                 && hasDuePayouts()
                 && (!isFull || refusals.takeProbePermit())

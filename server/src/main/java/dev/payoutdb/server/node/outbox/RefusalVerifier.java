@@ -142,6 +142,10 @@ final class RefusalVerifier {
     private final Pullers pullers;
     private final BatchSizeLimit sizeLimit;
     private final RejectionPolicy rejections;
+
+    /** Runs for each refusal that concerns no payout. */
+    private final Runnable onRefusal;
+
     private final AdaptiveTimeout lookupTimeout = new AdaptiveTimeout(LOOKUP_TIMEOUT_MS);
 
     /** By batch position. */
@@ -168,7 +172,9 @@ final class RefusalVerifier {
             CommitLog commitLog,
             Pullers pullers,
             BatchSizeLimit sizeLimit,
-            RejectionPolicy rejections) {
+            RejectionPolicy rejections,
+            Runnable onRefusal) {
+        this.onRefusal = onRefusal;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -203,6 +209,9 @@ final class RefusalVerifier {
 
     void appendRefusal(long position, OutboxBatch batch, Refusal reported) {
         appendedPositions.add(position);
+        if (!reported.getConcernsContent()) {
+            onRefusal.run();
+        }
         appendOutcome(BatchOutcome.newBuilder()
                 .setBatchPosition(position)
                 .setDisposition(Disposition.REFUSED)

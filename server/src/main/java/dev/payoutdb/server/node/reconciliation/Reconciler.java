@@ -7,11 +7,11 @@ import dev.payoutdb.core.proto.LedgerUpdate;
 import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.MissingRecord;
-import dev.payoutdb.core.proto.ReceiptNotice;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.outbox.GatewayFence;
+import dev.payoutdb.server.node.outbox.OutageGuard;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -145,12 +145,8 @@ public final class Reconciler implements StateListener {
                         < Recovery.ASSUMPTION_REPORT_TIMEOUT_MS;
     }
 
-    /** Returns whether the state has what the log of the bank in force showed at the monotonic {@code untilMs}, and otherwise schedules a scan. */
-    public boolean requestLogCoverage(long untilMs) {
-        return logFollower.requestCoverage(ReceiptNotice.newBuilder()
-                .setCoverageProvider(state.getConfiguration().getProvider())
-                .setCoverageAgeMs(context.getMonotonicMs() - untilMs)
-                .build());
+    public OutageGuard.LogReader createLogReader() {
+        return new ClusterCoverage(context, logFollower, notices);
     }
 
     public void receiveNotice(String peer, Envelope request) {

@@ -1,8 +1,11 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.Receipt;
@@ -15,9 +18,12 @@ import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -106,11 +112,12 @@ final class ReturnedPayoutSearch {
     /** The state knows a receipt's bank only if it is the result of the payout's own batch. */
     private void recordMatches(StoredPayoutOrBuilder payout) {
         String key = payout.getEvidence().getIdempotencyKey();
-        if (returnedIds.contains(payout.getReceiptId())) {
+        if (returnedIds.contains(payout.getReceiptId())
+                || returnedIds.contains(payout.getBankReturn().getReceiptId())) {
             if (payout.getBatchPosition() != 0
                     && payout.getEvidence().getForcedLedgerEpoch() == 0
                     && bank.contains(ReceiptLookups.getProvider(state, payout))) {
-                keysByReceiptId.put(payout.getReceiptId(), key);
+                recordReceipt(payout.getReceiptId(), key);
             } else {
                 unconfirmedKeys.add(key);
             }
@@ -121,9 +128,34 @@ final class ReturnedPayoutSearch {
         }
     }
 
+    /** The return of a receipt is at the same bank, and a dishonor may return it in turn. */
+    private void recordReceipt(String receiptId, String key) {
+        keysByReceiptId.put(receiptId, key);
+        StoredPayoutOrBuilder payout = state.findPayoutView(key);
+        if (payout != null && payout.hasBankReturn() && payout.getReceiptId().equals(receiptId)) {
+            keysByReceiptId.put(payout.getBankReturn().getReceiptId(), key);
+        }
+    }
+
+    /** A dishonor can be among {@link #returns} together with the return that it names, in either order. */
+    private void addKeysOfReturns() {
+        ListMultimap<String, Receipt> returnsByReturnedId = Multimaps.index(returns, Receipt::getReturnedReceiptId);
+        Deque<Map.Entry<String, String>> queue =
+                new ArrayDeque<>(ImmutableSetMultimap.copyOf(keysByReceiptId).entries());
+        while (!queue.isEmpty()) {
+            Map.Entry<String, String> known = queue.removeFirst();
+            for (Receipt returned : returnsByReturnedId.get(known.getKey())) {
+                if (keysByReceiptId.put(returned.getReceiptId(), known.getValue())) {
+                    queue.addLast(Map.entry(returned.getReceiptId(), known.getValue()));
+                }
+            }
+        }
+    }
+
     /** Two banks may use the same receipt ID, so a key counts only if this bank has that receipt for it. */
     private void confirmKeys(Iterator<List<String>> parts, Consumer<Optional<List<Receipt>>> onFinished) {
         if (!parts.hasNext()) {
+            addKeysOfReturns();
             onFinished.accept(Optional.of(returns.stream().flatMap(this::addKey).toList()));
             return;
         }
@@ -134,7 +166,7 @@ final class ReturnedPayoutSearch {
                         .build(),
                 receipts -> receipts.stream()
                         .filter(receipt -> unconfirmedKeys.contains(receipt.getIdempotencyKey()))
-                        .forEach(receipt -> keysByReceiptId.put(receipt.getReceiptId(), receipt.getIdempotencyKey())),
+                        .forEach(receipt -> recordReceipt(receipt.getReceiptId(), receipt.getIdempotencyKey())),
                 isComplete -> {
                     if (isComplete) {
                         confirmKeys(parts, onFinished);

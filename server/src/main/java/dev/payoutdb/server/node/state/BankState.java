@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.BankIdentity;
 import dev.payoutdb.core.proto.BankUpdate;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.StoredBank;
+import dev.payoutdb.core.proto.UnreadOutage;
 import dev.payoutdb.server.protocol.BankIdentities;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,13 @@ public final class BankState {
                 bank.toBuilder().setUnreadOutage(update.getUnreadOutage()).build();
             case UPDATE_NOT_SET -> throw new IllegalStateException("A BankUpdate has no known update");
         };
+    }
+
+    /** A pause is an outage too, so that a primary which follows the resume reads the bank's log. */
+    public static StoredBank applyResume(StoredBank bank) {
+        return bank.getUnreadOutage() == UnreadOutage.NO_UNREAD_OUTAGE
+                ? bank.toBuilder().setUnreadOutage(UnreadOutage.SHORT_OUTAGE).build()
+                : bank;
     }
 
     private static StoredBank.Builder putIdentity(StoredBank bank, BankIdentity identity) {

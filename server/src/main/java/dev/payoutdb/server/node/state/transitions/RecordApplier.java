@@ -224,6 +224,10 @@ public final class RecordApplier {
             case WRITE_OFF_IDEMPOTENCY_KEY ->
                 cancellations.writeOffPayout(action.getWriteOffIdempotencyKey(), operator, stamp);
             case SET_OUTBOX_PAUSED -> {
+                if (rows.getHeader().getOutboxPaused() && !action.getSetOutboxPaused()) {
+                    rows.getHeader()
+                            .setBank(BankState.applyResume(rows.getHeader().getBank()));
+                }
                 rows.getHeader().setOutboxPaused(action.getSetOutboxPaused());
                 if (action.getSetOutboxPaused()) {
                     rows.getHeader().setLastPause(Protos.createPoint(stamp.epoch(), stamp.position()));
