@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.audit;
 
-import java.util.Set;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.payoutdb.simulation.history.LogModel;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -74,7 +74,12 @@ final class LedgerAudit {
         verify(ledger.getSignedOffAtMs() != 0, "ledger-not-signed-off", "%s", ledger);
         verify(ledger.hasComparison() || keys.isEmpty(), "ledger-not-compared", "%s", ledger);
         verify(
-                (ledger.getContradictionsList().stream().allMatch(found -> foreignKeys.contains(found.getIdempotencyKey())) && Math.max(ledger.getContradictionCount(), ledger.getComparison().getMismatchCount()) <= foreignKeys.size())
+                (ledger.getContradictionsList().stream()
+                                        .allMatch(found -> foreignKeys.contains(found.getIdempotencyKey()))
+                                && Math.max(
+                                                ledger.getContradictionCount(),
+                                                ledger.getComparison().getMismatchCount())
+                                        <= foreignKeys.size())
                         || model.getLedgers().values().stream().anyMatch(LedgerModel::isForced),
                 "false-contradiction",
                 "%s",

@@ -168,8 +168,8 @@ public final class SimulatedBank {
     }
 
     public Set<String> getForeignKeys() {
- return Set.copyOf(foreignKeys);
- }
+        return Set.copyOf(foreignKeys);
+    }
 
     public boolean isForeign(String idempotencyKey) {
         return foreignKeys.contains(idempotencyKey);

@@ -129,14 +129,17 @@ class BankBehaviorTest extends Scenario {
         bank.setFaults(BankFaults.createRefusals(0, 1, 0));
         cluster.runFor(90_000);
 
-        List<String> unpaidKeys = keys.stream().filter(key -> bank.findReceipt(key) == null).toList();
- assertThat(unpaidKeys).isNotEmpty();
- // A payout is not pending during an attempt.
- unpaidKeys.forEach(key -> awaitPayout(key, payout -> payout.getState() == PayoutState.PENDING));
- bank.clearFaults(); awaitReceipts(keys); }
+        List<String> unpaidKeys =
+                keys.stream().filter(key -> bank.findReceipt(key) == null).toList();
+        assertThat(unpaidKeys).isNotEmpty();
+        // A payout is not pending during an attempt.
+        unpaidKeys.forEach(key -> awaitPayout(key, payout -> payout.getState() == PayoutState.PENDING));
+        bank.clearFaults();
+        awaitReceipts(keys);
+    }
 
- @Test
- void keepsABacklogPendingWhileTheBankRejectsEveryRequestAfterAFalseRefusal() {
+    @Test
+    void keepsABacklogPendingWhileTheBankRejectsEveryRequestAfterAFalseRefusal() {
         start(2, new ClusterConfig().set(Setting.RECEIPT_LOG_INTERVAL_MS, 120_000));
         cluster.runFor(3_000);
         bank.setFaults(BankFaults.createRefusals(0, 0, 1));
