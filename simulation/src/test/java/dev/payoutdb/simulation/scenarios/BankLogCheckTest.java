@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -14,6 +13,7 @@ import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.Packet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -225,19 +225,22 @@ class BankLogCheckTest extends ForcedScenario {
     }
 
     @Test
- void rereadsTheReceiptsOfManyStateGenerationsInOneLookup() {
- start(SEED, createConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 20));
- List<String> keys = new ArrayList<>();
- for (int count = 0; count < 100; count++) { keys.addAll(payPayouts(1)); }
- cluster.runFor(CHECK_MS);
+    void rereadsTheReceiptsOfManyStateGenerationsInOneLookup() {
+        start(SEED, createConfig().set(Setting.STATE_WRITE_INTERVAL_MS, 20));
+        List<String> keys = new ArrayList<>();
+        for (int count = 0; count < 100; count++) {
+            keys.addAll(payPayouts(1));
+        }
+        cluster.runFor(CHECK_MS);
 
- bank.changeEntries(keys.getLast(), receipt -> receipt.toBuilder().setDeclined(true).build());
- cluster.runFor(2 * CHECK_MS);
+        bank.changeEntries(
+                keys.getLast(), receipt -> receipt.toBuilder().setDeclined(true).build());
+        cluster.runFor(2 * CHECK_MS);
 
- assertThat(readPayout(keys.getLast()).getConflictOpen()).isTrue();
- }
+        assertThat(readPayout(keys.getLast()).getConflictOpen()).isTrue();
+    }
 
- @Test
+    @Test
     void reportsAnOldEntryThatTheBankDeletes() {
         start(SEED, createConfig());
         String key = payEarlierPayouts().get(3);

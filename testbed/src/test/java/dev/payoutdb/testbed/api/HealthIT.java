@@ -191,9 +191,11 @@ class HealthIT {
     @Test
     void namesTheBankAndWhatIsOwedWhileItIsDownOrThrottles() {
         api.cluster.kill(ClusterProcess.PROVIDER);
-        api.submit(List.of(createPayout("bank-down", "worker", 123_456)));
+        List<ObjectNode> owed = List.of(createPayout("bank-down", "worker", 123_456));
+        api.submit(owed);
         awaitBankProblem("bank-down", "pending");
         api.cluster.start(ClusterProcess.PROVIDER);
+        api.awaitState(owed, "paid");
         awaitHealthyCluster();
 
         api.configureProvider("throttle_probability", 1);

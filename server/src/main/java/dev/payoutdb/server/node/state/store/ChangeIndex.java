@@ -1,10 +1,10 @@
 package dev.payoutdb.server.node.state.store;
 
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -56,13 +56,16 @@ public final class ChangeIndex {
     /** Returns the next changes through {@code endIndex}, without the payouts' creations: fewer than {@code limit} only at the end. */
     public List<IndexEntry> scanUpdates(long afterIndex, long endIndex, int limit) {
         List<IndexEntry> entries = new ArrayList<>();
- // A scan reads a few pages, and the pages of a quiet shard have few entries.
- while (entries.size() < limit) {
- List<IndexEntry> next = updates.scan(entries.isEmpty() ? afterIndex : entries.getLast().position(), endIndex, limit - entries.size());
- if (next.isEmpty()) { break; }
- entries.addAll(next);
- }
- return entries;
+        // A scan reads a few pages, and the pages of a quiet shard have few entries.
+        while (entries.size() < limit) {
+            List<IndexEntry> next = updates.scan(
+                    entries.isEmpty() ? afterIndex : entries.getLast().position(), endIndex, limit - entries.size());
+            if (next.isEmpty()) {
+                break;
+            }
+            entries.addAll(next);
+        }
+        return entries;
     }
 
     /** Returns the next entries, under their change indexes: at most {@code limit}, and none only at the end. */
