@@ -39,6 +39,7 @@ class CancellationTest extends ForcedScenario {
     private static final String RUN = "run";
 
     private Cancellations cancellations;
+    private long submittedPayoutCount;
 
     @Override
     void start(long seed, ClusterConfig config) {
@@ -355,7 +356,8 @@ class CancellationTest extends ForcedScenario {
     }
 
     private PayoutRequest submitPayout(String payRunId) {
-        PayoutRequest request = createRequest();
+        // A random account could repeat a wage of a cancelled run, which is a finding.
+        PayoutRequest request = clients.createRequest("worker" + ++submittedPayoutCount);
         List<Result<WrittenPayout>> results =
                 awaitResult(onResults -> createSession().writePayouts(List.of(request), payRunId, onResults));
         assertThat(results.getFirst()).isInstanceOf(Result.Success.class);
