@@ -9,7 +9,7 @@ acceptances. They were wrong in both directions: one unfunded wage needed a reis
 |---|---|---|
 | When the row changes | At the rejection, and again at its verification | Only at the verification, which delays the alarm for a lack of funds by the lag bound of 5 minutes |
 | The backoff | A quarter of the time since the first rejection, from 1 s to an hour | Doubling from 1 s. Beside a verification of 5 minutes, the first eight waits are too short to cancel in. And after a deposit, a payout can wait as long again as the shortage lasted. |
-| Its clock | The chunks' wall-clock times, in the row | The primary's memory. Each failover would send every rejected payout at once. A wrong clock only moves an attempt, by at most an hour. |
+| Its clock | The chunks' wall-clock times, in the row | The primary's memory. Each failover would send every rejected payout at once. At first a wrong clock could move an attempt by an hour: the simulation stepped one between a rejection and its verification, and the first wait was 11 minutes. So the wait now at most doubles, and one that begins in the future is skipped. |
 | After a deposit | A resume ends all backoffs | Ending them at any acceptance, which is a guess again: ordinary payouts are accepted all day. |
 | A rejected payroll of single payouts | Batches double after 64 acceptances, for every row | No growth. At 60 requests/s, a million payouts would take 4.6 hours. |
 

@@ -80,7 +80,7 @@ test("reports for which payouts a run's cancellation was too late", async () => 
   await page.keyboard.press('Escape');
 
   const destination = { routing_number: '011000015', account_number: '654321', holder_name: 'Zoë Example' };
-  await submitPayout('late', { pay_run_id: 'late-run', destination });
+  await submitPayout('late', { pay_run_id: 'late-run', account_id: 'late-worker', destination });
   await openPage('pay-runs?search=late-run');
   await getButton('Cancel pay run').click();
   await dialog.getByText('too late for 0 rows').waitFor();

@@ -26,17 +26,21 @@ public final class Rejections {
                 .setError(error)
                 .setCount(previous.getCount() + 1)
                 .setAlone(wasAlone)
+                .setPreviousBackoffMs(
+                        previous.getBackoffMs() > 0 ? previous.getBackoffMs() : previous.getPreviousBackoffMs())
                 .setFirstRejectedAtMs(previous.getCount() == 0 ? timestampMs : previous.getFirstRejectedAtMs())
                 .build();
     }
 
     /** Returns {@code rejection} after its verification. A payout that shared its request may be valid, and has no backoff. */
     public static Rejection markVerified(Rejection rejection, long timestampMs) {
+        // The two timestamps may be from different clocks, so the backoff at most doubles.
+        long maxBackoffMs = Math.clamp(2 * rejection.getPreviousBackoffMs(), MIN_BACKOFF_MS, MAX_BACKOFF_MS);
         long backoffMs = rejection.getAlone()
                 ? Math.clamp(
                         (timestampMs - rejection.getFirstRejectedAtMs()) / BACKOFF_DIVISOR,
                         MIN_BACKOFF_MS,
-                        MAX_BACKOFF_MS)
+                        maxBackoffMs)
                 : 0;
         return rejection.toBuilder()
                 .setVerifiedAtMs(timestampMs)

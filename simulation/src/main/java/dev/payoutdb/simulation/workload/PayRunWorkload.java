@@ -3,6 +3,9 @@ package dev.payoutdb.simulation.workload;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.PayRunClosure;
+import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -22,6 +25,7 @@ public final class PayRunWorkload {
     private static final String CLOSED_ACCOUNT_CODE = "R02";
 
     private final Clients clients;
+    private final Operator operator;
     private final SimulatedCluster cluster;
     private final SeededRandom random;
     private final Cancellations cancellations;
@@ -30,6 +34,7 @@ public final class PayRunWorkload {
 
     public PayRunWorkload(Clients clients, Operator operator) {
         this.clients = clients;
+        this.operator = operator;
         cluster = clients.cluster;
         random = cluster.getWorld().random().split();
         cancellations = new Cancellations(cluster, operator);
@@ -64,7 +69,7 @@ public final class PayRunWorkload {
         if (random.nextBoolean()) {
             submitPayouts();
         } else if (random.drawChance(0.1)) {
-            cluster.getShards().forEach(shard -> cancellations.cancelPayRun(shard, "run" + runNumber, _ -> {}));
+            cancelAndCloseRun("run" + runNumber);
             runNumber++;
         } else {
             random.drawElement(feeds)
@@ -73,6 +78,16 @@ public final class PayRunWorkload {
                             page -> page.filter(_ -> isTrafficOn.getAsBoolean())
                                     .ifPresent(reply -> reply.getPayoutsList().forEach(this::reactToChange)));
         }
+    }
+
+    /** An open cancelled run would refuse the later runs of its accounts. */
+    private void cancelAndCloseRun(String payRunId) {
+        AdminRequest.Builder closure = AdminRequest.newBuilder()
+                .setPayRun(
+                        PayRunRequest.newBuilder().setPayRunId(payRunId).setClose(PayRunClosure.getDefaultInstance()));
+        cluster.getShards()
+                .forEach(shard -> cancellations.cancelPayRun(
+                        shard, payRunId, _ -> operator.sendToPrimary(shard, closure, _ -> {})));
     }
 
     private void submitPayouts() {

@@ -331,6 +331,31 @@ class CancellationTest extends ForcedScenario {
     }
 
     @SeededTest
+    void showsACancelledPayoutWhoseReplacementIsLost(long seed) {
+        startWithOneRegion(seed, 1);
+        ChangeFeedReader feed = new ChangeFeedReader(cluster, operator, 0);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        PayoutRequest original = submitPayout("");
+        assertThat(cancelPayout(original)).isEqualTo(Code.OK);
+        cluster.runFor(1_000);
+        stallReplication();
+        write(
+                createSession(),
+                original.toBuilder()
+                        .setIdempotencyKey("replacement")
+                        .setReplaces(original.getIdempotencyKey())
+                        .build());
+        feed.verifyComplete(List.of(readPayout(original.getIdempotencyKey())));
+        loseEast();
+        forceFailover();
+        signOffWithoutResume(0);
+        feed.verifyComplete(List.of(awaitPayout(
+                original.getIdempotencyKey(), payout -> payout.getReplacedBy().isEmpty())));
+        operator.setOutboxPaused(0, false);
+    }
+
+    @SeededTest
     void showsAPayoutWhoseEntryWasSkippedForALostChange(long seed) {
         startWithOneRegion(seed, 1);
         ChangeFeedReader feed = new ChangeFeedReader(cluster, operator, 0);

@@ -271,8 +271,13 @@ public final class AdminListings {
                     .reduce(sharedPosition, Math::min);
         }
         if (mayHaveLostRecords) {
-            // A lost change makes a payout owed again, and the reader may have skipped its earlier entries.
-            sharedPosition = Stream.of(state.scanPending(0, 1), state.scanAwaitingReceipt(0, 1), state.scanFailed(0, 1))
+            // A lost change makes a payout owed again, or a cancelled one unreplaced. The reader may have skipped its
+            // earlier entries.
+            sharedPosition = Stream.of(
+                            state.scanPending(0, 1),
+                            state.scanAwaitingReceipt(0, 1),
+                            state.scanFailed(0, 1),
+                            state.getHistoryIndexes().scanState(PayoutState.CANCELLED, 0, 1))
                     .flatMap(List::stream)
                     .mapToLong(oldest -> oldest.position() - 1)
                     .reduce(sharedPosition, Math::min);

@@ -39,8 +39,8 @@ final class BackoffQueue {
         long dueAtMs = Rejections.getNextAttemptAtMs(rejection);
         if (rejection.getBackoffMs() == 0
                 || dueAtMs <= wallClockMs
-                || dueAtMs - wallClockMs > Rejections.MAX_BACKOFF_MS
-                || rejection.getVerifiedAtMs() <= Math.min(endedUntilMs, wallClockMs)) {
+                || rejection.getVerifiedAtMs() > wallClockMs
+                || rejection.getVerifiedAtMs() <= endedUntilMs) {
             return false;
         }
         entries.add(new Entry(

@@ -26,6 +26,23 @@ class BackoffQueueTest {
     }
 
     @Test
+    void atMostDoublesTheBackoffWhenTheClockStepsForward() {
+        Rejection rejection = Rejection.getDefaultInstance();
+        for (long expectedBackoffMs : new long[] {1_000, 2_000, 4_000}) {
+            rejection = Rejections.markVerified(
+                    Rejections.addRejection(rejection, "422", true, NOW_MS), NOW_MS + 3_000_000);
+
+            assertThat(rejection.getBackoffMs()).isEqualTo(expectedBackoffMs);
+        }
+    }
+
+    @Test
+    void holdsNoPayoutThatAClockAheadOfThisOneHasVerified() {
+        assertThat(queue.holdPayout(createPayout(1, 0, true), NOW_MS - 1_800_000))
+                .isFalse();
+    }
+
+    @Test
     void holdsNoPayoutThatSharedItsRequest() {
         assertThat(queue.holdPayout(createPayout(1, 300_000, false), NOW_MS)).isFalse();
     }
@@ -51,7 +68,11 @@ class BackoffQueueTest {
     }
 
     private static StoredPayout createPayout(long position, long ageMs, boolean wasAlone) {
-        Rejection rejection = Rejections.addRejection(Rejection.getDefaultInstance(), "422", wasAlone, NOW_MS - ageMs);
+        Rejection rejection = Rejections.addRejection(
+                Rejection.newBuilder().setBackoffMs(Rejections.MAX_BACKOFF_MS).build(),
+                "422",
+                wasAlone,
+                NOW_MS - ageMs);
         return StoredPayout.newBuilder()
                 .setEvidence(PayoutEvidence.newBuilder().setIdempotencyKey("k" + position))
                 .setCommitPosition(position)
