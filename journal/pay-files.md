@@ -74,7 +74,7 @@ The model had passed, and the first implementation still paid twice in four ways
 | A correction's second file omitted `corrects`, after the first had closed the run. | That each file states what it is | A run's later files correct what its first did. |
 | A row without a payout was corrected. A rerun then stored the stopped original, and a second correction replaced it. | That corrections need the home shard only while the original is absent | Every correction looks at the wage's other corrections. |
 
-The last one passed my first 80 random runs, and showed in other models' runs. So `PayrollStressTest` now runs the clerks without faults, at about 17 times the rate.
+The last one passed my first 80 random runs, and showed in later ones. So `PayrollStressTest` now runs the clerks without faults, at about 17 times the rate.
 Review found two more. A payout that has lost its body has no destination, so its rebuilt claim is indexed by its account. And the correction of a correction that was never submitted must replace the first payout.
 
 Models that read the finished code found more, with one cause: I took an admitted row for a paid one, and never compared it again.

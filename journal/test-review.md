@@ -1,4 +1,4 @@
-# Review of the tests of 0.5.0
+# Reviews of changed tests
 
 A model reviewed every test and check that changed between 0.4.0 and `1c7300a6`. It had written none of them. Each had to be as strict as before, or to
 have changed only with the promised behavior. It also settled the tests that were weakened before 0.4.0. A second model [reviewed its changes](#second-review), and the later ones.
@@ -209,3 +209,92 @@ Models that had not written these changes reviewed them by reading.
 
 The check before a forced failover made `ForcedFailoverTest.rebuildsSeveralPagesOfClaimsFromAShardThatKeepsTakingWrites` exceed its 2,000 ms. The limit stays.
 The recovery had waited for its 250 ms timer between the scan and the rebuild, and now goes on at once.
+
+## The last changes of 0.6.1
+
+A model that had not written them reviewed these by reading, after the release.
+
+| Change | Verdict |
+|---|---|
+| `RouterWarmUpTest` | Stricter. The old assertion, 600 requests, only moved beside a shared constructor. A new test requires that the timer is cancelled before the close. |
+| `DeploymentCommandsTest` | Stricter. The output must lack one more text, and a missing retired credential must be named. |
+| `PayeeIndexTest` | Stricter: two more file sizes and two new tests. The class has since gone with the client's guesses. |
+| `81c5286b`, `Machine.listConditions` | Hides nothing. The exception goes to the process's event loop, where any other read of a damaged row sends it. That call returns no condition, from a process that then stops. |
+
+## The tests of 0.7.0
+
+A model that had written none of them compared the tests, monitors, audits and history checks of `81c5286b` and `e76f98dc`, by reading. For the deleted classes, `PayrollFileTest` and `HttpBankProviderTest`, it compared
+the names of the old tests with the new cases, and read only those old tests that seemed to have no successor. It ran no mutant.
+
+### Checks that were lost, and are back
+
+| Lost check | What its loss hid | Now |
+|---|---|---|
+| A file without `--corrects` that has a too-late row's account and amount was refused | **A second payment.** The cluster compared such a file only by destination, so it admitted that row if every row had other bank numbers. Each new case kept a destination. | Fixed: an open cancelled run also collides by account. `PayFileCorrectionTest.findsAnOpenCancelledRunByTheAccount` |
+| `LostOrdersTest`: the expected failure for a lost reissue was replaced by a test whose correction has `replaces` | The old case still fails, and had left the known issues. | Both tests run, and the known issue is back. |
+| `BackupIT`: two expected failures became passing tests at a bank with origin tags | They still fail at any other bank, which is the default. Three related failures had kept their tests, and lost their known issues. | Both variants run, and all five are known issues again. |
+| `CancelledRunCheckTest`: `--corrects` of a run with `may_omit_payouts` | Nothing. The refusal and `--allow-missing-rows` had no test. | `IncompleteRunCorrectionTest` |
+| `CorrectedFileIT`: a too-late row while replication lags | Nothing. It went with `cancelled_run_keys`, but the home shard must still read current rows. | `refusesATooLateRowWhileTheFollowersLackItsPayment` |
+| `NginxTest`: fewer than 10 failed probes in 2 s | Nothing. The backoff moved from the adapter into the gateway, without its test. | `FailingBankTest.backsOffFromAFailingProbe` |
+| `GatewayLoadTest`: the time to drain a backlog | The limit grew with the measured number of probes, so any number passed. | At most one probe a second |
+
+### Payroll files
+
+Each double payment or false refusal of a file that 0.6.1 listed as a known issue has a passing test.
+
+| Case | Test |
+|---|---|
+| A paid file under another run ID or other keys | `InputRulesIT.refusesPaidFileUnderOtherKeysWithOrWithoutARun`. After the window it needs periods, which the guarantees state. |
+| An undeclared correction with other account IDs | `CorrectedFileIT.refusesUndeclaredCorrectionUnderAnyAccountId` |
+| Two corrections, the first unfinished, or with unrelated account IDs | `refusesWageThatAnIncompleteCorrectionHasPaid`, `needsARunForTheCorrection`, `refusesWageThatAnotherCorrectionHasPaid` |
+| A row that was paid outside the run, or never recorded in it | `refusesRowThatWasPaidOutsideTheRun`, `refusesPaidRowThatTheRunNeverRecorded` |
+| A cancellation that missed a shard | `PayRunOutcomeIT.paysNoCorrectionWhileTheCancellationHasMissedAShard`, `PayFileCorrectionTest.stopsARerunOnAShardThatMissedTheCancellation` |
+| A too-late worker with another ID and other bank numbers, or shifted IDs | `refusesTooLateWorkerUnderAnotherAccountId` |
+| A cancelled correction | `refusesTooLateRowOfTheFirstRunAfterItsCorrectionIsCancelled` |
+| A stalled `pay` beside added rows | `InputRulesIT.refusesStalledSubmissionOfAWageThatAnAddedRowHasPaid`, `paysEachWorkerOnceAfterAClientIsKilled` |
+| Three false refusals of a correction | `correctsEachOfTwoRunsOfOneAccount`, `keepsTheRunOpenAfterAConfirmedNextPeriod`, `paysStoppedWageThatEqualsATooLateOneOfTheSameWorker`, `paysNewWorkerOfACorrectionAfterOneConfirmation` |
+| New accounts while a shard is down | `PayFileRecoveryTest.admitsAFileWhileAnotherShardIsDown`. The home shard must be up. |
+
+The other deleted tests checked the client's guesses, its samples of unavailable shards and its manifest races, which are gone.
+
+### Other tests
+
+| Test | Verdict |
+|---|---|
+| `ForcedSelectionTest` | Stricter. Four expected failures pass, and assert the recorded defect. The two tests of a waiting request went with that wait. The trimmed witness's payouts are now in `SalvageTest`. The helper `forceFailover` now waives every witness, so each test of a refusal names its waivers. |
+| `ClosedBankTest`, `FormattedCoordinatorsTest`, `EnsembleAdmissionTest` | Changed behavior: an operator's waiver or declaration replaces a timeout. Each also asserts the wait before it. |
+| `WitnessRestartTest`, `LaggingFullWitnessTest` | Two expected failures now assert [the wait and its remedy](witness-stalls.md), and two pass. The first wait is shown to be necessary. The two for a full witness are argued only for the worst case. All three stay known issues. |
+| `ReusedEpochTest`, `OldWitnessDisksTest` | Stricter. They have every case of the deleted `ReusedEpochLimitsTest`, and now end with the audit. |
+| `RestoreTest.detectsOldDisksByAFollower*` | Changed behavior. They hold the follower's report until the promotion, because an earlier one now prevents it. `OldWitnessDisksTest` has that case. |
+| `AbandonedHistoryTest` | As strict. The primary now answers a fork's probe, so the test asserts the replica's staleness instead of the silence. |
+| `SessionTokenTest.staysCompact` | Looser by the epoch ID: 780 characters instead of 560 for 40 shards, and 8,000 instead of 6,000 for the largest cluster. The SDK allows 12 KiB, and the router 20 KiB. |
+| `BankBehaviorTest`, `RefusalTest`, `FailingBankTest`, `RejectionPolicyTest` | Changed behavior: a rejected payout stays pending. The further rejections are bounded on both sides, and the longer waits equal the backoff. Backlogs come from a pause, because an outage now adds the lag bound. |
+| `LoadBalancerOutageTest` and the probes of `HttpBankProviderTest` | Moved to `BankProbeTest`, with more statuses. A bank that answers only its log, or only 429, no longer passes, by design. |
+| `WagePropertyTest` | Two more required cases. It no longer cancels a run while a reissue is unapplied, because the primary refuses that order. `CancellationTest.refusesAReissueThatFollowsAnUnappliedOrder` checks the refusal, and so does the history check. |
+| `CompatibilityIT` | As strict. A nested object may gain fields, and each old value must be equal. |
+| `CatchUpTest`, `CopiedChunks` | Changed behavior, and stricter. The old case remains with its confirmation dropped, and the model no longer credits the positions before a fetch. |
+| `VirtualRuntime` | The wall clock threw, and is now days apart on each process. Routing may use its jumps, and still not its value. |
+| `FirstReadTest`, `UnexplainedReceiptTest` | Changed behavior. They first pay once more, which proves the log's order. Their limits on pages are unchanged. |
+| `ReplacementRulesTest` | It upgrades to the current rules instead of those of 0.5.0, as a real upgrade does. |
+
+### Exemptions in the simulation
+
+| Check | Exemption | Verdict |
+|---|---|---|
+| `PayoutAudit` | A pending payout that the bank rejects; an uncertain one after a waived bank or a foreign payment; a sandbox's receipt | Each needs evidence from the simulated bank or the log's model. The last also needs a bank without an account ID, and the alarm. |
+| `WriteHistory` | A correction's `replaces` is taken from the log. A rebuilt payout is matched by its origin tag. | This check cannot show a wrong link. `WageAudit` shows its effect, from the bank's receipts. |
+| `Cancellations` | A row that a write-off stopped, or that an operator resolved | Slightly wider than needed: it does not ask who wrote the row off. An acknowledged cancellation is still checked exactly, and two checks of batch positions are new. |
+| `version-reused` | Ignores `allowed_actions`, `reissue_refusal` and the run's cancellation | They depend on other rows, so no version covers them. The manual now says so. Nothing checks that they never go backwards in a session. |
+| Readmission | A witness of a forced epoch, until that epoch's start commits | Narrow. It ends with the first commit of that epoch or a later one. |
+| `UndetectedRollback` | Stops the load before it resumes the outboxes, after a seed had timed out | Accepted. The load ended one step later anyway, and no safety check is lost. But no seed shows that a restoring shard finishes its scan while other shards extend the bank's log about as fast. |
+| `UndetectedRollback` | Sends no read to a fork that has kept running, until it has heard its peers | That node accepts a lost token, and has no evidence against it. The guarantees promised `token_lost` without this exception, and now state it. |
+
+### Changes after the first full test run
+
+| Test or check | Verdict |
+|---|---|
+| `LedgerAudit` | A ledger may now have contradictions for keys that were paid outside the cluster. Their keys are checked. The comparison's mismatches are only bounded by the number of such keys, so a false one can pass in those seeds. |
+| `BankBehaviorTest.keepsTheRestOfABacklogPending*` | It waits for each payout to be pending, because a retry may be in flight. One that stays uncertain still fails. |
+| `CatchUpTest.listsWhatOnlyASealedPrimaryHasHeardOf` | The set-up bars other candidates. The assertion is unchanged. |
+| `SalvageIT` | Changed behavior, and stricter: a finding refuses the whole run, also at another amount. |
+| `CancellationTest`, `HealthIT`, `PayrollWorkload` | An account for each payout, a wait for the payment, and one more kind of repetition. No assertion changed. |

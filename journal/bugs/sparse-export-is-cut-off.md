@@ -1,6 +1,6 @@
 # A filtered export with no match for 60 s was cut off
 
-**Found by** a model, comparing the documented limits with the brief.
+**Found by** a model, comparing the documented limits with the requirements.
 
 **Symptom.** The connection closed, and the client reported an incomplete export. No answer was wrong.
 

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
 class BackupIT extends AbstractCommandTest {
@@ -95,6 +97,36 @@ class BackupIT extends AbstractCommandTest {
         runCommand(0, "pay", writePayroll("whole"), "--pay-run", "whole", "--wait");
         awaitFollowers();
         payAndRestoreEarlierBackup();
+
+        assertThat(client.openSession().openPayRun("whole").getSummary().mayOmitPayouts())
+                .as("may_omit_payouts")
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A wholly lost run looks like a new one", withExceptions = AssertionError.class)
+    void flagsAWhollyLostRunWithoutOriginTags() {
+        runSetUp(() -> {
+            startCluster(createOptions().setShardCount(2), "east", "west");
+            payAndRestoreEarlierBackup();
+            payIntoPartlyLostRun("new");
+            assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
+        });
+
+        assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Any rebuilt payout without a run flags every earlier run",
+            withExceptions = AssertionError.class)
+    void doesNotFlagAWholeRunWithoutOriginTags() {
+        runSetUp(() -> {
+            startCluster(createOptions().setShardCount(2), "east");
+            runCommand(0, "pay", writePayroll("whole"), "--pay-run", "whole", "--wait");
+            awaitFollowers();
+            payAndRestoreEarlierBackup();
+        });
 
         assertThat(client.openSession().openPayRun("whole").getSummary().mayOmitPayouts())
                 .as("may_omit_payouts")

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,21 @@ class FailingBankTest {
         assertThat(fixture.conditions.collect())
                 .anySatisfy(condition -> assertThat(condition.getMessage()).contains("INSUFFICIENT_FUNDS"));
         repairBankAndAssertArrivals(BACKLOG_COUNT - lostCount);
+    }
+
+    /** The delay grows from 0.5 s to 30 s. */
+    @Test
+    void backsOffFromAFailingProbe() {
+        bank.probeOverride = Optional.of(new ReadResult.Failed("HTTP status 400"));
+        loop.advance(10_000);
+        int submittedCount = countSubmittedPayouts();
+        int probeCount = bank.probeCount;
+        assertThat(probeCount).isBetween(2, 9);
+
+        loop.advance(120_000);
+
+        assertThat(bank.probeCount - probeCount).isBetween(3, 12);
+        assertThat(countSubmittedPayouts()).isEqualTo(submittedCount);
     }
 
     @Test

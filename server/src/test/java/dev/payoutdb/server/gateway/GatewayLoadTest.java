@@ -129,6 +129,9 @@ class GatewayLoadTest {
         assertThat(maxUnsentCount)
                 .as("payouts pulled and unsent")
                 .isLessThanOrEqualTo(requestRate * longestCycleMs + 1_000);
+        assertThat(fixture.bank.probeCount)
+                .as("probes: the first, and then one a second")
+                .isLessThanOrEqualTo(2 + arrivalCounts.size() / 1_000);
         int expectedDrainMs = backlogCount / Math.min(requestRate, 100) + fixture.bank.probeCount * probePermitMs;
         assertThat(arrivalCounts).as("milliseconds to drain").hasSizeLessThan(expectedDrainMs + 4 * roundTripMs + 100);
     }

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.CancellationGroup;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -361,6 +363,17 @@ class LostOrdersTest extends ForcedScenario {
         assertThat(List.of(reissue.getReplaces(), reissue.getIdempotencyKey()))
                 .map(this::readPayout)
                 .noneMatch(PayoutOutcomes::isOwed);
+    }
+
+    /** A corrected file has paid the wage without {@code replaces}. */
+    @Test
+    @ExpectedToFail(
+            value = "A lost reissue cannot be told from a first one, whose wage the corrected file has left out",
+            withExceptions = AssertionError.class)
+    void owesNoWageOfAnUnlinkedCorrectionWhoseReissueIsRepeatedAfterTheCancellation() {
+        runSetUp(() -> repeatCancellationOfReissue(false));
+
+        assertThat(PayoutOutcomes.isOwed(readPayout("replacement"))).isFalse();
     }
 
     /** The corrected file's row names the stopped reissue in {@code replaces}, and the bank's echo of that survives the restore. */

@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.List;
@@ -31,6 +32,20 @@ class PayFileCorrectionTest extends PayFileScenario {
                 Kind.CANCELLED_RUN);
         closeRun("january", "");
         pay(declareRun("march"), ANN, BOB);
+    }
+
+    @Test
+    void refusesATooLateRowWhileTheFollowersLackItsPayment() {
+        startPayroll(1);
+        PacketFilter stall = stallReplication();
+        cancelPartlyPaidRun("january", BOB, CYD);
+
+        assertFindings(tryPay(declareRun("v2"), BOB.withAmount(1)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("v2", "january"), BOB.withAmount(1), CYD), Kind.TOO_LATE);
+        pay(declareCorrection("v2", "january"), CYD);
+
+        stall.remove();
+        assertPaymentCount(1, BOB, CYD);
     }
 
     @Test
