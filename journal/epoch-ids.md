@@ -55,6 +55,9 @@ One later seed timed out without a fault of the protocol. A restoring shard read
 Another seed left a shard without a primary. The evidence reaches back as far as any witness's log, and showed a returned node on a fork. But two witnesses had trimmed beyond that fork,
 so only one contradicted the node, which blocked every candidate. Each log is now extended backward by the others before it is counted.
 
+One seed stalled for a cause that needs no rollback. Nine retained positions, six of them large updates of the home shard, exceeded the witnesses' capacity. Writes were refused, so the trim position never advanced.
+A full witness now keeps no retention, which no safety rule needs. `WitnessSpaceTest` had used the retention to keep an idle shard's chunks in the oldest segments, and now stalls that shard's replication instead.
+
 Two mistakes were found in other ways.
 
 - **A surviving mutant showed a needless rule, and a missing one.** A fork with a higher epoch ignores the primary's announcements, so two special cases let it follow a lower epoch. Removing one failed no test, because

@@ -33,7 +33,7 @@ public enum Setting {
     PAGE_BYTES(1 << 20, 1, 2 << 20),
     /** Uncommitted records at which a primary refuses writes. */
     MAX_UNCOMMITTED_RECORDS(50_000, 1, Integer.MAX_VALUE),
-    /** Positions that witnesses keep below the position that each region has fsynced. */
+    /** Positions that witnesses keep below the position that each region has fsynced, unless they are full. */
     WITNESS_RETENTION_POSITIONS(10_000, 0, Integer.MAX_VALUE),
     /** Positions that nodes keep below the witnesses' trim position, for followers that lag. */
     NODE_RETENTION_POSITIONS(500_000, 0, Integer.MAX_VALUE),

@@ -470,7 +470,10 @@ final class Primary implements NodeRole, WitnessRetention {
     @Override
     public long getTrimPosition(WitnessLink witness) {
         long position = isActive() ? computeActiveTrimPosition(witness) : recoveryTrimmer.computeTrimPosition(witness);
-        return Math.max(0, position - context.getSetting(Setting.WITNESS_RETENTION_POSITIONS));
+        // Large records can fill a witness within the retention, and no further write would then advance the position.
+        long retainedPositions =
+                witness.getUsedCapacityPercent() < 100 ? context.getSetting(Setting.WITNESS_RETENTION_POSITIONS) : 0;
+        return Math.max(0, position - retainedPositions);
     }
 
     /** A witness with room also keeps what a lagging replica lacks, so that it can be promoted if the standby is lost too. */

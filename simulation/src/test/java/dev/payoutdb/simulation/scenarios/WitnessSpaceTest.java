@@ -34,6 +34,9 @@ class WitnessSpaceTest extends Scenario {
                         .setShardCount(2)
                         .set(Setting.WITNESS_RETENTION_POSITIONS, 60)
                         .set(Setting.WITNESS_CAPACITY_BYTES, 100_000));
+        // A full witness gives up its retention, so only a lagging region keeps these chunks.
+        PacketFilter idleShardStall = network.dropPackets(
+                packet -> packet.isReplication() && packet.envelope().getShard() == 1);
         for (int i = 0; i < 20; i++) {
             awaitReceipts(List.of(write(createSession(), clients.createRequest(1, 1))));
         }
@@ -48,6 +51,25 @@ class WitnessSpaceTest extends Scenario {
         cluster.runFor(OBSERVATION_MS);
         stall.remove();
         cluster.runFor(OBSERVATION_MS);
+        writePayout();
+        idleShardStall.remove();
+    }
+
+    @SeededTest
+    void acceptsWritesAgainWhenTheRetentionExceedsTheCapacity(long seed) {
+        start(
+                seed,
+                createEagerTrimming()
+                        .set(Setting.WITNESS_RETENTION_POSITIONS, 10_000)
+                        .set(Setting.WITNESS_CAPACITY_BYTES, 40_000));
+        List<Packet> replies = recordPackets(packet -> packet.hasKind(MessageCase.WITNESS_APPEND_REPLY));
+        for (int writeCount = 0; writeCount < 200; writeCount++) {
+            tryWrite(createSession(), createRequest());
+        }
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(replies)
+                .anyMatch(reply -> reply.envelope().getWitnessAppendReply().getUsedCapacityPercent() >= 100);
         writePayout();
     }
 
