@@ -157,6 +157,20 @@ class PayFileRecoveryTest extends PayFileScenario {
     }
 
     @SeededTest
+    void asksAboutACorrectionOfAnOpenRunWhoseFirstCorrectionHasNoLink(long seed) {
+        startLosingHomeRecords(seed);
+        Wage dan = new Wage(BOB.accountId(), "savings", 9_000, "5550104");
+        cancelPartlyPaidRun("january", CYD, BOB, dan);
+        write(createSession(), BOB.withAmount(2).createRow("", "unlinked").request());
+
+        recoverHomeShard();
+        advanceClocks(10 * DAY_MS);
+
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB, dan), Kind.CANCELLED_RUN);
+        pay(declareCorrection("v3", "january"), dan);
+    }
+
+    @SeededTest
     void refusesADelayedWriteWhoseAdmissionIsLost(long seed) {
         startLosingHomeRecords(seed);
         String key = IntStream.iterate(0, number -> number + 1)

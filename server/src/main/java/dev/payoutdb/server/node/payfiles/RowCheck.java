@@ -140,12 +140,13 @@ final class RowCheck {
                     .build();
             linkCorrection(match, result);
             findRivalCorrections(originalKey);
-            if (book.getRun(match.payRunId()).getHasImportedClosure() && !hasFinding(Kind.TOO_LATE)) {
+            StoredRunFiles corrected = book.getRun(match.payRunId());
+            if ((corrected.getHasImportedClosure() || corrected.getHasUnlistedKeys()) && !hasFinding(Kind.TOO_LATE)) {
                 addFinding(
                         Kind.CANCELLED_RUN,
                         match.original(),
                         match.payRunId(),
-                        "That run is closed, and its correction may have paid this wage without a link.");
+                        "A correction that the cluster has no record of may have paid this wage.");
             }
         }
     }
@@ -233,6 +234,7 @@ final class RowCheck {
                     index.readCandidates(WageClaims.locateByAccount(claim)),
                     getDeclaration().getCorrectsList());
         }
+        findUnlinkedCorrection(candidates);
         findUnexpectedRow();
         index.addWage(candidates, claim);
     }
@@ -298,6 +300,21 @@ final class RowCheck {
                                     && isUnansweredCancellation(other))
                             .toList());
         }
+    }
+
+    /** A correction of a release before 0.7.0, or one whose file is lost, may be known only as a later payout to the destination. */
+    private void findUnlinkedCorrection(Candidates candidates) {
+        if (match == null || hasFinding(Kind.TOO_LATE)) {
+            return;
+        }
+        long originalAtMs = book.getFile(match.original()).getReleasedAtMs();
+        addCollision(
+                Kind.CANCELLED_RUN,
+                candidates.listClaims().stream()
+                        .filter(other -> book.getFile(other).getOrigin() == Origin.REBUILT
+                                && book.getFile(other).getReleasedAtMs() >= originalAtMs
+                                && !isExempt(other))
+                        .toList());
     }
 
     private void findUnexpectedRow() {
