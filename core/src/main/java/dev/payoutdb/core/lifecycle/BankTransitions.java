@@ -142,6 +142,13 @@ final class BankTransitions {
                     .formatted(returnedId, entry.getReceiptId(), known.entry().getReceiptId());
             return addConflict(current, createConflict(returnedId, explanation).build());
         }
+        if (matchesPayout && isSecondReturn(current, entry)) {
+            String explanation =
+                    "receipt_id=%s is a second return of receipt_id=%s. If it undoes the first, the worker has the money again."
+                            .formatted(entry.getReceiptId(), returnedId);
+            return addConflict(
+                    current, createConflict(entry.getReceiptId(), explanation).build());
+        }
         boolean namesUnknownEntry = !(current.bank() instanceof BankResult.None) && !current.hasReceipt(returnedId);
         if (matchesPayout && (namesUnknownEntry || isReturn(current, returnedId))) {
             return deferReturn(current, entry);
@@ -171,6 +178,17 @@ final class BankTransitions {
         boolean wasReversed = conflict.getReversed() && !reading.isVersionOfEarlierRules();
         boolean isOwnPayment = !isOfOtherPayment || (!wasReversed && isResolvedByReversedReceipt(reversed));
         return isOwnPayment ? returnOwnPayment(reversed, entry, reading) : reversed;
+    }
+
+    /** Returns whether another entry has returned the only payment that {@code entry} names. A dishonor may name the payment. */
+    private static boolean isSecondReturn(PayoutLifecycle state, PayoutReturn entry) {
+        String returnedId = entry.getReturnedReceiptId();
+        return state.bank() instanceof BankResult.Returned known
+                && known.receiptId().equals(returnedId)
+                && !known.entry().getReceiptId().equals(entry.getReceiptId())
+                && !known.entry().getReceiptId().equals(returnedId)
+                && !entry.getReceiptId().equals(returnedId)
+                && !state.conflicts().hasReceipt(returnedId);
     }
 
     /** Returns whether {@code receiptId} is known as the ID of a return, and not also as that of its payment. */

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
@@ -238,6 +239,25 @@ class BankLogCheckTest extends ForcedScenario {
         cluster.runFor(2 * CHECK_MS);
 
         assertThat(readPayout(keys.getLast()).getConflictOpen()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"paid", "declined"})
+    void opensAConflictForAnUnreadableCopyOnlyIfItHasAnotherResult(String result) {
+        start(SEED, createConfig());
+        String key = payEarlierPayouts().get(3);
+
+        bank.changeEntries(
+                key,
+                receipt ->
+                        BankProvider.createInvalidReceipt(key, receipt.getReceiptId(), false, "account_id is required")
+                                .toBuilder()
+                                .setMayBeReturn(false)
+                                .setArrivalResult(result)
+                                .build());
+        cluster.runFor(2 * CHECK_MS);
+
+        assertThat(readPayout(key).getConflictOpen()).isEqualTo(result.equals("declined"));
     }
 
     @Test

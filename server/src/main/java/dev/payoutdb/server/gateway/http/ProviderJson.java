@@ -221,6 +221,8 @@ public final class ProviderJson {
                         .setMayBeReturn(!ARRIVAL_RESULTS.contains(fields.result));
         if (receipt.getMayBeReturn()) {
             receipt.setUnknownResult(Ascii.truncate(fields.result, MAX_CODE_LENGTH, "..."));
+        } else if (!idempotencyKey.isEmpty() && !fields.receiptId.isEmpty()) {
+            receipt.setArrivalResult(fields.result);
         }
         if (fields.result.equals("returned")
                 && !fields.receiptId.isEmpty()

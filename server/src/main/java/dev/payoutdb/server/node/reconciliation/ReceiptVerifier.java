@@ -97,7 +97,8 @@ final class ReceiptVerifier {
         List<Receipt> returns = new ArrayList<>();
         for (Receipt received : receipts) {
             StoredPayoutOrBuilder payout = state.findPayoutView(received.getIdempotencyKey());
-            Receipt receipt = payout == null && forcedEpoch != 0 ? normalizeEcho(received) : received;
+            Receipt receipt =
+                    payout == null && forcedEpoch != 0 ? normalizeEcho(received) : markChangedResult(received, payout);
             boolean isBeingReconstructed =
                     forcedEpoch != 0 && appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0;
             if (forcedEpoch == 0 && payout != null && isReturnOfUnsentPayout(receipt, payout)) {
@@ -157,6 +158,20 @@ final class ReceiptVerifier {
         }
         returns.forEach(this::appendReturn);
         return contradictionCount;
+    }
+
+    /** An unreadable copy of the payout's receipt is no repetition if its result differs. It then counts as an unknown result. */
+    private static Receipt markChangedResult(Receipt receipt, @Nullable StoredPayoutOrBuilder payout) {
+        String result = receipt.getArrivalResult();
+        return payout != null
+                        && !result.isEmpty()
+                        && payout.getReceiptId().equals(receipt.getReceiptId())
+                        && result.equals("declined") != PayoutRules.isDeclinedOnArrival(payout)
+                ? receipt.toBuilder()
+                        .setMayBeReturn(true)
+                        .setUnknownResult(result)
+                        .build()
+                : receipt;
     }
 
     /** Returns whether {@code receipt}, which has no payout, rebuilds none. */

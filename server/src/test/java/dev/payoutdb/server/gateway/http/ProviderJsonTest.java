@@ -37,7 +37,11 @@ class ProviderJsonTest {
         Receipt receipt = decodeBetweenValidReceipts(VALID_RECEIPT.replace(original, replacement));
         assertThat(receipt.getInvalidReason()).contains(expectedField);
         assertThat(receipt.getMayBeReturn()).isEqualTo(original.equals("\"paid\""));
-        assertThat(receipt.toBuilder().setMayBeReturn(true).clearUnknownResult().build())
+        assertThat(receipt.toBuilder()
+                        .setMayBeReturn(true)
+                        .clearUnknownResult()
+                        .clearArrivalResult()
+                        .build())
                 .isEqualTo(
                         BankProvider.createInvalidReceipt(expectedKey, expectedId, false, receipt.getInvalidReason()));
     }

@@ -214,6 +214,23 @@ class ReturnTransitionsTest {
     }
 
     @Test
+    void opensAConflictOnceForASecondReturnOfThePayment() {
+        applyPayout("key");
+        applyEntry(createReceipt("key", WAGE));
+        Receipt first = createReturn("key", WAGE);
+        Receipt second = first.toBuilder().setReceiptId("dishonor").build();
+
+        List.of(first, second).forEach(this::applyEntry);
+
+        assertThat(state.getPayout("key").getConflictOpen()).isTrue();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isPresent();
+        settleConflict(true);
+        List.of(first, second).forEach(this::applyEntry);
+        assertThat(state.getPayout("key").getConflictOpen()).isFalse();
+        assertThat(WageRefusals.findRefusal(state.getPayout("key"))).isEmpty();
+    }
+
+    @Test
     void opensAConflictOnceForEachResultUnderAReviewedReceiptId() {
         applyPayout("key");
         Receipt invalid = BankProvider.createInvalidReceipt("key", "receipt", false, "result is unknown");
