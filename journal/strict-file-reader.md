@@ -22,6 +22,8 @@ A column must be mapped, ignored by name, checked by `--require-value`, empty, o
 | Let `--require-value` skip the other rows | A typing error would silently leave everybody unpaid, and the control total would mean something else. |
 | Keep the check of execution dates | It needed a list of headers and a date parser that guessed. `--require-value 'Pay date=2027-01-15'` is exact. |
 
+A model that tested it found one hole. A header of only symbols, such as a check mark, was normalized to an empty name, so a first column of ones and zeros passed as a data frame's index. Such a header now keeps its text.
+
 What this gives up: an `Approved` column that is empty in every row used to stop the file, and now counts as empty. `Notes` is not descriptive, because that is where people write "left in May".
 
 ## The amount's header

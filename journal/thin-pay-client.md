@@ -37,10 +37,13 @@ CPU time is that of all processes. The large file ran once, so its ratio of 1.28
 | 2 million rows again | 361 s | 378 s | 474 s and 486 s |
 
 The first run uploads for about 40 s and compares for about 165 s, which is close to the 170 s of the old client's checks. The rest of the difference is in the submissions, which went from 4,100 to about 3,200 rows/s.
-A rerun compares for 150 s although it knows every row, so a digest of the whole file could save that. The home shard's share on four shards is not measured.
+A rerun compares for 150 s although it knows every row, so a digest of the whole file could save that.
+
+On four shards and 4 cores, 500,000 rows took 122 s, of which the comparison took 20 to 30 s. The five nodes of the home shard used 91 s of CPU time, and those of each other shard 45 or 46 s.
+So being the home shard costs about 90 µs a row, against 360 µs for storing the payout, and it doubles that shard's work on four shards. That is one run, with cold JVMs.
 
 A correction of 30,000 stopped rows took 39 s, against 10 s for the first file, whose outbox was paused. I suspected a scan of an account with 100,000 payouts, and a profile showed none.
-A replacement needs two rounds at its shard, and parsed its original several times. Two earlier runs took 87 s and 152 s while three clusters shared four cores, and the second had failovers.
+A replacement needs two rounds at its shard, and parsed its original several times. Without that parsing, and on quieter cores, it took 25 s against 12 s. Two earlier runs took 87 s and 152 s while three clusters shared four cores, and the second had failovers.
 
 ## What the acceptance tests found
 

@@ -142,12 +142,16 @@ public final class CsvInput implements Closeable {
         }
     }
 
-    /** Returns the form in which column names are compared: {@code "Account ID"} and {@code accountId} give {@code account_id}. */
+    /**
+     * Returns the form in which column names are compared: {@code "Account ID"} and {@code accountId} give {@code account_id}. A name
+     * of only symbols stays as it is, because an empty one means a column without a header.
+     */
     public static String normalizeColumn(String name) {
-        return CharMatcher.is('_')
+        String words = CharMatcher.is('_')
                 .trimFrom(name.replaceAll("(\\p{Ll})(\\p{Lu})", "$1_$2")
                         .toLowerCase(Locale.ROOT)
                         .replaceAll("[^\\p{L}\\p{N}]+", "_"));
+        return words.isEmpty() ? PADDING.trimFrom(name) : words;
     }
 
     /** Returns the column of {@code headerText}. One that {@code --column} has replaced is kept under a name that nothing reads. */

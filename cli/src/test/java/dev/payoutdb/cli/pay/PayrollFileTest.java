@@ -229,6 +229,15 @@ class PayrollFileTest {
                 .contains("must be HEADER=VALUE");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"✓", "?", "#"})
+    void refusesFirstColumnWhoseHeaderHasOnlySymbols(String header) throws IOException {
+        String text = header + "," + HEADER + "\n1,w1,5,USD,011000015,123,A\n0,w2,6,USD,011000015,124,B\n";
+        assertRefusal(text, '"' + header + '"');
+        runDryRun(text, "--pay-run=jan", "--require-value=" + header + "=1").expectExit(5);
+        runDryRun(text, "--pay-run=jan", "--ignore-column=" + header).expectExit(0);
+    }
+
     @Test
     void quotesHeaderInSuggestedOption() throws IOException {
         assertRefusal(HEADER + ",It's $(x)\nw1,5,USD,011000015,123,A,y\n", "--ignore-column='It'\\''s $(x)'");
