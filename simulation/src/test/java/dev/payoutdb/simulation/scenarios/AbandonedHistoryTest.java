@@ -92,8 +92,10 @@ class AbandonedHistoryTest extends ForcedScenario {
     }
 
     @SeededTest
-    void givesRoutersNoHistoryOfAPrimaryThatKeptRunning(long seed) {
+    void misleadsNoNodeOrRouterBeforeAPrimaryThatKeptRunningIsFenced(long seed) {
         rollBackOtherMachines(seed, () -> awaitPromotionAfter(() -> operator.switchOver(0, westReplica.getName())));
+        Machine currentPrimary = cluster.getPrimary(0);
+        long epoch = getModel().getEpoch();
         PacketFilter appends = network.dropPackets(matchFrom(westReplica, MessageCase.WITNESS_APPEND));
         List<Packet> queries = recordPackets(matchTo(westReplica, MessageCase.STATUS_QUERY));
         List<Packet> statuses = recordPackets(matchFrom(westReplica, MessageCase.NODE_STATUS));
@@ -102,6 +104,10 @@ class AbandonedHistoryTest extends ForcedScenario {
         cluster.runFor(OBSERVATION_MS);
 
         assertThat(westReplica.getNode().isPrimary()).isTrue();
+        assertThat(currentPrimary.getNode().isPrimary()).isTrue();
+        assertThat(cluster.getNodes(0))
+                .filteredOn(node -> !node.equals(westReplica))
+                .allMatch(node -> node.getNode().getKnownEpoch() == epoch);
         assertThat(queries).anyMatch(query -> query.envelope().getStatusQuery().getIncludeHistory());
         assertThat(statuses)
                 .isNotEmpty()
