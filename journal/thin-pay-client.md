@@ -55,4 +55,5 @@ The tests of one class share a cluster, and each has its own prefix.
 - The server's normal form of a key does not undo a wrong encoding, a date's serial number or rounding to 15 digits, which the old client guessed. Such a key is refused within its run, within the window, and for a repeated period, but not otherwise.
 
 Two reproduction scripts of earlier releases kill one of two shards, and demand that the other's rows are paid. The shard that they kill is now the home shard, without which no file is admitted, with or without a run.
-That is the price of the check. Their copies kill the other shard, and keep every assertion.
+That is the price of the check. Their copies kill the other shard, and keep every assertion. One passes. The other also repeated its first run's wage, and a finding needs the row's shard, so it paid nobody.
+Its copy now uses another amount, and has not run since. `PayRunManifestIT` has the same case.
