@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
@@ -168,6 +169,20 @@ class PayFileRecoveryTest extends PayFileScenario {
 
         assertFindings(tryPay(declareCorrection("v3", "january"), BOB, dan), Kind.CANCELLED_RUN);
         pay(declareCorrection("v3", "january"), dan);
+    }
+
+    @SeededTest
+    void finishesALostFileOneOfWhoseRowsWasReissued(long seed) {
+        startLosingHomeRecords(seed);
+        runClient(createClient(declareRun("january"), BOB, ANN).killAfterRows(1));
+        awaitState(BOB.deriveKey("january"), PayoutState.PAID);
+        bank.returnPayout(BOB.deriveKey("january"), "R06");
+        write(createSession(), Reissues.createRequest(awaitState(BOB.deriveKey("january"), PayoutState.DECLINED)));
+
+        recoverHomeShard();
+
+        pay(declareRun("january"), BOB, ANN);
+        assertPaymentCount(1, ANN, BOB);
     }
 
     @SeededTest

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
@@ -166,9 +167,18 @@ final class WageImport {
                 claim -> addClaim(claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
     }
 
+    /** Such a payout is no row of the run's file, so a rerun of that file must not need its key. */
+    private boolean isReplacementWithinRun(WageClaim claim, String payRunId) {
+        return !claim.getReplaces().isEmpty()
+                && (Reissues.isReissue(claim.getIdempotencyKey(), claim.getReplaces())
+                        || index.streamRunClaims(index.readManifest(claim.getReplaces()), payRunId)
+                                .findAny()
+                                .isPresent());
+    }
+
     private void addClaim(WageClaim claim, String payRunId) {
         Claims manifest = index.readManifest(claim.getIdempotencyKey());
-        if (index.streamRunClaims(manifest, payRunId).findAny().isEmpty()) {
+        if (index.streamRunClaims(manifest, payRunId).findAny().isEmpty() && !isReplacementWithinRun(claim, payRunId)) {
             book.updateRun(payRunId, run -> run.setKeyCount(run.getKeyCount() + 1));
         }
         index.addPermanent(manifest, claim);
