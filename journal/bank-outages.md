@@ -49,3 +49,6 @@ A model that reviewed the first version found three more ways to pay twice:
   connection would stop the whole cluster. Giving every shard every receipt needs no waiting, but multiplies the read by the number of shards.
 - **A failover right after a resume.** The required read was in memory for up to 250 ms. The resume's own record now stores it.
 - **Every submission is throttled, and reads pass.** Refusals did not count as failures, so the backlog followed the first acceptance. After 5 s of refusals only trial payouts are sent, and an acceptance starts the wait.
+
+A tester then made the bank hang for 14 s, and 40 of 40 manual payments were repeated. An idle gateway notices a hang only when it gets a batch, and each got one in turn, so the uncovered time was under 5 s.
+The length of an outage now counts from the first gateway that failed, and the wait for a probe is no availability. A hang that ends before the last gateway has tried still goes unnoticed.

@@ -26,7 +26,7 @@ final class AvailabilityMeter {
         lastReadyAtMs = nowMs;
     }
 
-    /** A pause that the bank has asked for is no interruption by itself. The primaries decide whether it was too long. */
+    /** A pause that the bank has asked for, or a wait for its answer, is no interruption by itself. The primaries decide whether it was too long. */
     void recordThrottled(long nowMs) {
         if (nowMs - lastSampleAtMs < MAX_GAP_MS) {
             lastSampleAtMs = nowMs;

@@ -185,6 +185,11 @@ final class BankProof {
         return wasThrottled && !permitsSubmission();
     }
 
+    /** Returns whether submissions wait for the answer to a probe. */
+    boolean awaitsProbeAnswer() {
+        return isRunning && !isRenewing;
+    }
+
     private long getRenewalIntervalMs() {
         int rate = adapter.getLimits().maxRequestsPerSecond();
         return Math.max(MIN_RENEWAL_INTERVAL_MS, rate == 0 ? 0 : REQUESTS_PER_RENEWAL * 1_000L / rate);

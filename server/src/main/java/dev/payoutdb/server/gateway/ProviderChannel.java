@@ -85,7 +85,7 @@ final class ProviderChannel {
     private void sampleAvailability(long nowMs) {
         if (proof.hasFailed()) {
             availability.recordFailure();
-        } else if (limiter.isPaused() || proof.isThrottled()) {
+        } else if (limiter.isPaused() || proof.isThrottled() || proof.awaitsProbeAnswer()) {
             availability.recordThrottled(nowMs);
         } else if (provider.isReady()) {
             availability.recordReady(nowMs);

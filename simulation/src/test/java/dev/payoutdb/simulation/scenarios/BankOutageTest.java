@@ -273,6 +273,23 @@ class BankOutageTest extends Scenario {
     }
 
     @Test
+    void measuresAnOutageFromTheFirstGatewayThatNoticedIt() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        cluster.runFor(3_000);
+        for (Machine gateway : cluster.getMachines(ProcessKind.GATEWAY)) {
+            bank.setConnected(gateway.getName(), false);
+            cluster.runFor(3_000);
+        }
+        writeRequests();
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+
+        cluster.runFor(LAG_BOUND_MS);
+        assertPaidByTheManualReceipts();
+    }
+
+    @Test
     void sendsAfterAResumeAlthoughAnotherShardIsDown() {
         start(SEED, new ClusterConfig().setShardCount(2));
         operator.setOutboxPaused(0, true);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +50,7 @@ public final class ConfigurationUpdater {
     private final String witnessGroup;
     private final long forcedEpoch;
     private final BankIdentityUpdater identityUpdater;
-    private final Consumer<BankAvailability> onAvailability;
+    private final BiConsumer<String, BankAvailability> onAvailability;
     private final Map<String, ConfigurationReport> gatewayReports = new TreeMap<>();
     private Runnable onFirstConfiguration = () -> {};
     private @Nullable ShardConfiguration unapplied;
@@ -63,7 +64,7 @@ public final class ConfigurationUpdater {
             Scope scope,
             CommitLog commitLog,
             ShardRecord shardRecord,
-            Consumer<BankAvailability> onAvailability) {
+            BiConsumer<String, BankAvailability> onAvailability) {
         this.onAvailability = onAvailability;
         identityUpdater = new BankIdentityUpdater(context.getState(), commitLog);
         this.context = context;
@@ -146,19 +147,19 @@ public final class ConfigurationUpdater {
                                 .setBankIdentity(identity)),
                 REPLY_TIMEOUT_MS,
                 reply -> {
-                    receiveBankStatements(identity, reply.getConfigurationReport());
+                    receiveBankStatements(peer, identity, reply.getConfigurationReport());
                     onReport.accept(reply.getConfigurationReport());
                 },
                 onTimeout);
     }
 
-    private void receiveBankStatements(BankIdentity identity, ConfigurationReport report) {
+    private void receiveBankStatements(String peer, BankIdentity identity, ConfigurationReport report) {
         if (unapplied != null
                 || !identity.getProvider().equals(getConfiguration().getProvider())) {
             return;
         }
         if (report.hasBankAvailability()) {
-            onAvailability.accept(report.getBankAvailability());
+            onAvailability.accept(peer, report.getBankAvailability());
         }
         if (report.hasProposedIdentity()) {
             identityUpdater.receiveProposal(identity, report.getProposedIdentity());

@@ -1,5 +1,8 @@
 package dev.payoutdb.server.node.outbox;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * Joins the gateways' periods of availability. A time that none of them covers is an outage, in which someone may have delivered
  * pending payouts by other means. So a gateway that has restarted, or has not noticed anything, need not report an outage. All times
@@ -11,12 +14,21 @@ public final class BankOutages {
     /** A shorter period does not end an outage. It may be a restarted gateway whose statements are delayed, before the others state more. */
     private static final long MIN_PERIOD_MS = 1_000;
 
+    /** A gateway that failed longer than this before the last one has a fault of its own. */
+    private static final long MAX_DETECTION_SPREAD_MS = 60_000;
+
     /** {@code minOutageMs} is the shortest outage whose read waits for the whole {@code lagBoundMs}. */
     public record Bounds(long minOutageMs, long lagBoundMs) {
         long computeWaitMs(long outageMs) {
             return outageMs >= minOutageMs ? lagBoundMs : Math.min(lagBoundMs, minOutageMs);
         }
     }
+
+    /** The first statement of unavailability of each gateway that was available before it, or {@code Long.MAX_VALUE} while it is. */
+    private final Map<String, Long> failureTimesMsByGateway = new TreeMap<>();
+
+    /** When the first gateway noticed the last outage. An idle gateway notices it only when it gets a batch. */
+    private long firstFailureAtMs = Long.MAX_VALUE;
 
     /** The end of the previous period of availability. */
     private long previousUntilMs;
@@ -50,6 +62,10 @@ public final class BankOutages {
             if (availableSinceMs <= previousUntilMs || availableUntilMs - availableSinceMs >= MIN_PERIOD_MS) {
                 earlierReadAfterMs = getReadAfterMs(bounds);
                 previousUntilMs = availableUntilMs;
+                firstFailureAtMs = failureTimesMsByGateway.values().stream()
+                        .filter(timeMs -> timeMs >= previousUntilMs - MAX_DETECTION_SPREAD_MS)
+                        .min(Long::compare)
+                        .orElse(Long.MAX_VALUE);
             }
             availableSinceMs = sinceMs;
         } else {
@@ -64,6 +80,14 @@ public final class BankOutages {
         unavailableSinceMs = Math.min(unavailableSinceMs, nowMs);
         if (nowMs - unavailableSinceMs >= bounds.minOutageMs()) {
             establishOutage(nowMs);
+        }
+    }
+
+    void recordGatewayState(String gateway, boolean isAvailable, long nowMs) {
+        if (isAvailable) {
+            failureTimesMsByGateway.put(gateway, Long.MAX_VALUE);
+        } else {
+            failureTimesMsByGateway.computeIfPresent(gateway, (_, timeMs) -> Math.min(timeMs, nowMs));
         }
     }
 
@@ -82,8 +106,9 @@ public final class BankOutages {
 
     /** Returns the earliest start of a read of the bank's log that shows every payment from the outages that have ended. */
     public long getReadAfterMs(Bounds bounds) {
-        long outageMs = availableSinceMs - previousUntilMs;
+        long outageMs = availableSinceMs - Math.min(previousUntilMs, firstFailureAtMs);
         return Math.max(
-                earlierReadAfterMs, outageMs > 0 ? availableSinceMs + bounds.computeWaitMs(outageMs) : NEVER_MS);
+                earlierReadAfterMs,
+                availableSinceMs > previousUntilMs ? availableSinceMs + bounds.computeWaitMs(outageMs) : NEVER_MS);
     }
 }

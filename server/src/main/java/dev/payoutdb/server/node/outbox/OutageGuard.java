@@ -90,7 +90,7 @@ public final class OutageGuard {
     }
 
     /** Records a gateway's statement about the provider in force. */
-    public void recordAvailability(BankAvailability availability) {
+    public void recordAvailability(String gateway, BankAvailability availability) {
         observeSilence();
         if (availability.hasDurationMs()) {
             statedLagBound = availability.hasReceiptLagBoundMs()
@@ -102,6 +102,7 @@ public final class OutageGuard {
         } else {
             outages.recordUnavailability(context.getMonotonicMs(), getBounds());
         }
+        outages.recordGatewayState(gateway, availability.hasDurationMs(), context.getMonotonicMs());
     }
 
     /** Records whether the shard's submissions fail in succession. Only an answered one shows the end of such an outage. */

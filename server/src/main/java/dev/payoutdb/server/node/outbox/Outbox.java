@@ -125,7 +125,7 @@ public final class Outbox implements StateListener {
         }
         if (request.getPull().hasBankAvailability()
                 && request.getPull().getProvider().equals(providerInForce.get())) {
-            outageGuard.recordAvailability(request.getPull().getBankAvailability());
+            outageGuard.recordAvailability(gateway, request.getPull().getBankAvailability());
         }
         if (started) {
             refusals.exchangeFalseRefusalVersion(gateway, request.getPull().getFalseRefusalVersion());
