@@ -1,10 +1,12 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.computeSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bank's log is out of order, lacks a receipt, or changes an entry. The bank fails a test at a key's second arrival. */
 class BankLogCheckTest extends ForcedScenario {
@@ -258,6 +261,28 @@ class BankLogCheckTest extends ForcedScenario {
         cluster.runFor(2 * CHECK_MS);
 
         assertThat(readPayout(key).getConflictOpen()).isEqualTo(result.equals("declined"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A lookup need not list returns, so their absence proves nothing",
+            withExceptions = AssertionError.class)
+    void reportsAReturnThatTheBankDeletes() {
+        String key = computeSetUp(() -> {
+            start(SEED, createConfig());
+            String returnedKey = payEarlierPayouts().get(3);
+            bank.returnPayout(returnedKey, "R06");
+            awaitState(returnedKey, PayoutState.DECLINED);
+            cluster.runFor(CHECK_MS);
+            return returnedKey;
+        });
+        Receipt payment = bank.findReceipt(key);
+
+        bank.changeEntries(key, _ -> payment);
+        cluster.runFor(3 * CHECK_MS);
+
+        assertThat(readPayout(key).getConflictOpen() || listMissingKeys().contains(key))
+                .isTrue();
     }
 
     @Test

@@ -1,7 +1,9 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator delivers pending payouts by other means. The bank fails a test at a key's second arrival. */
 class BankOutageTest extends Scenario {
@@ -287,6 +290,29 @@ class BankOutageTest extends Scenario {
 
         cluster.runFor(LAG_BOUND_MS);
         assertPaidByTheManualReceipts();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A gateway that got no batch states that the bank was available",
+            withExceptions = AssertionError.class)
+    void waitsForTheLagBoundAfterAnOutageThatAnIdleGatewayMissed() {
+        runSetUp(() -> {
+            startWithRareReads(SEED, LAG_BOUND_MS);
+            List<Machine> gateways = cluster.getMachines(ProcessKind.GATEWAY);
+            // An idle gateway's connection to a hanging bank stays open, and the outage ends before its next batch.
+            network.dropPackets(matchFrom(gateways.getFirst(), MessageCase.PULL));
+            gateways.stream().skip(1).forEach(gateway -> bank.setConnected(gateway.getName(), false));
+            cluster.runFor(OUTAGE_MS);
+            writeRequests();
+            cluster.runFor(1_000);
+            assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) == null);
+        });
+
+        setBankConnected(true);
+        cluster.runFor(LAG_BOUND_MS - 1_000);
+
+        assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) == null);
     }
 
     @Test
