@@ -298,3 +298,8 @@ The other deleted tests checked the client's guesses, its samples of unavailable
 | `CatchUpTest.listsWhatOnlyASealedPrimaryHasHeardOf` | The set-up bars other candidates. The assertion is unchanged. |
 | `SalvageIT` | Changed behavior, and stricter: a finding refuses the whole run, also at another amount. |
 | `CancellationTest`, `HealthIT`, `PayrollWorkload` | An account for each payout, a wait for the payment, and one more kind of repetition. No assertion changed. |
+
+## Finds of the models that tested 0.7.0 and that are still open
+
+They are in the README's known issues. One run also ended undiagnosed: a random load with a forced failover paid nobody twice, but its rerun was refused for 22 rows, and 20 of 140 wages stayed unpaid.
+It gave each destination two wages, which collide with rebuilt claims at any amount. That was not confirmed as the cause.

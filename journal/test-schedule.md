@@ -48,20 +48,21 @@ Maven 3.8 resolves a sibling module only in a build that has compiled it, and ru
 
 ## After
 
-**The whole schedule has not yet run on an idle machine, so the goal is not shown.** These are runs of single phases:
+**The goal of 12 minutes is missed.** The first whole run, at e76f98dc with 300 random seeds, took 14:34. Another 4,700 seeds ran beside it at the lowest priority, so the machine was not idle.
 
-| Phase | Elapsed | CPU-seconds | Conditions |
-|---|---|---|---|
-| Build | 0:40 | 110 | Load average 65 |
-| Class archive | 0:35 | 30, and about 80 for its cluster | Load average 65 |
-| Unit tests | 8:47 | 1,270 | 4 processors, load average 200 |
-| Simulation | About 3:40 | About 7,000 | Extrapolated from the scripted tests and 1,000 seeds |
-| Cluster tests, 225 of them | 14:50 | 13,800 | Load average 180 to 360, with about half of the machine. Idle clusters use CPU time, so a slower run costs more. |
+| Phase | Elapsed | CPU-seconds |
+|---|---|---|
+| Build | 0:33 | 111 |
+| Class archive | 0:34 | 26 |
+| Unit tests | 3:47 | 1,400 |
+| Simulation | 3:22 | 1,846 |
+| Lint | 4:13 | 413 |
+| Cluster tests | 9:47 | 12,955 |
 
-These suggest 0:35 for the build, 4:40 for the second step, and 5 to 7 minutes for the cluster tests: 10 to 12 minutes in all.
-The margin is small, and the sum of CPU time is the limit. The next gains are fewer cluster starts, and cheaper idle clusters.
+Runs of single phases on a loaded machine had suggested 10 to 12 minutes. The cluster tests alone need 6:45 of 32 processors, and CI's 5,000 seeds about 3 minutes more.
+The sum of CPU time is the limit. The next gains are fewer cluster starts, and cheaper idle clusters.
 
-In that cluster run, 18 tests failed. Most found real faults of that commit or of its tests. Three got a smaller gap than they had stalled, after heartbeats that took 0.8 s, and one switched over to a standby that had not caught up, which it now waits for.
+In an earlier cluster run, at a load average of 180 to 360, 18 tests failed. Most found real faults of that commit or of its tests. Three got a smaller gap than they had stalled, after heartbeats that took 0.8 s, and one switched over to a standby that had not caught up, which it now waits for.
 
 ## What went wrong
 
