@@ -9,6 +9,7 @@ import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,14 +42,15 @@ class RollbackLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "The node ignores witnesses that lack its forced epoch", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "The node ignores witnesses that lack its forced epoch",
+            withExceptions = AssertionError.class)
     void reportsAForkWithAForcedEpoch() {
         runSetUp(() -> returnForkAfter(() -> {
-            cluster.getPrimary(0).crash();
+            cluster.getMachines(Site.EAST).forEach(Machine::crash);
             awaitPromotionAfter(() -> operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP));
             cluster.runFor(3_000);
-            confirmAndSignOff();
-            operator.setOutboxPaused(0, true);
+            signOffWithoutResume(0);
         }));
 
         assertThat(cluster.getPrimary(0).listConditionCodes()).contains("abandoned_history");
@@ -56,7 +58,8 @@ class RollbackLimitsTest extends ForcedScenario {
 
     private void rollBackASwitchover(List<ProcessKind> runningKinds) {
         start(SEED);
-        List<Machine> machines = cluster.findMachines(machine -> !runningKinds.contains(machine.getSpec().kind()));
+        List<Machine> machines = cluster.findMachines(
+                machine -> !runningKinds.contains(machine.getSpec().kind()));
         ClusterImage image = new ClusterImage(cluster, machines);
         startMachines(machines);
         awaitPromotionAfter(() -> operator.switchOver(0, standby.getName()));
@@ -80,6 +83,7 @@ class RollbackLimitsTest extends ForcedScenario {
         westReplica.crash();
         image.restoreDisks();
         startMachines(machines);
+        writePayouts(30);
         westReplica.start();
         cluster.runFor(TIMEOUT_MS);
     }
