@@ -84,7 +84,7 @@ Models that read the finished code found more, with one cause: I took an admitte
 | A corrected run's unused keys were paid again under another run ID. | A row is known only within its own run. |
 | An admitted row without a payout was paid by a confirmed second run, and then by a rerun or a salvage. | A declared rerun is compared with later files. A key that has a payout is still no finding. |
 | A period that only a rerun stated did not apply to the first file's claims. | A claim without a period takes its run's. |
-| A correction that 0.6.1 had paid has no `replaces`, so a second correction paid after the upgrade. | A correction asks if the run's closure was imported, if the run is older than the imported claims, or if a later imported payout has the destination. |
+| A correction that 0.6.1 had paid has no `replaces`, so a second correction paid after the upgrade. | A correction asks if the run's closure was imported, if the run is older than the imported claims, or if an imported payout has the destination and is later or has no run. |
 | A salvage export was checked in parts, without its lost period, and not at all without a run. | `pay` declares each of its runs as a salvaged file. |
 
 They also found wrong refusals: of a daily run after a replacement without a run, of half a split deposit, of a joint account that two files correct, and of a weekly and a monthly run that pay one agency.

@@ -172,6 +172,30 @@ class PayFileRecoveryTest extends PayFileScenario {
     }
 
     @SeededTest
+    void asksAboutACorrectionOfARunThatWasSubmittedAgainAfterItsCorrectionWasLost(long seed) {
+        startPayroll(seed);
+        cluster.runFor(3_000);
+        List<ShardBackup> backups = cluster.getShards().stream()
+                .map(shard -> ShardBackup.create(cluster.getPrimary(shard)))
+                .toList();
+        admit(declareRun("january"), BOB, ANN);
+        cancelRun("january");
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
+        assertPaymentCount(1, BOB);
+
+        restoreCluster(backups);
+        advanceClocks(10 * DAY_MS);
+        setOutboxesPaused(true);
+        pay(declareRun("january"), BOB, ANN);
+        cancelRun("january");
+        setOutboxesPaused(false);
+
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB, ANN), Kind.CANCELLED_RUN);
+        pay(declareCorrection("v3", "january"), ANN);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @SeededTest
     void finishesALostFileOneOfWhoseRowsWasReissued(long seed) {
         startLosingHomeRecords(seed);
         runClient(createClient(declareRun("january"), BOB, ANN).killAfterRows(1));

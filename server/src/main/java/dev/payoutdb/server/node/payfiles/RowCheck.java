@@ -312,7 +312,10 @@ final class RowCheck {
                 Kind.CANCELLED_RUN,
                 candidates.listClaims().stream()
                         .filter(other -> book.getFile(other).getOrigin() == Origin.REBUILT
-                                && book.getFile(other).getReleasedAtMs() >= originalAtMs
+                                // A lost run may be submitted again, so a payout without a run can precede its
+                                // original.
+                                && (book.getFile(other).getReleasedAtMs() >= originalAtMs
+                                        || book.getPayRunId(other).isEmpty())
                                 && !isExempt(other))
                         .toList());
     }
