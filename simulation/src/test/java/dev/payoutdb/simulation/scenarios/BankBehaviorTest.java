@@ -2,13 +2,16 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -129,13 +132,22 @@ class BankBehaviorTest extends Scenario {
         bank.setFaults(BankFaults.createRefusals(0, 1, 0));
         cluster.runFor(90_000);
 
-        List<String> unpaidKeys =
-                keys.stream().filter(key -> bank.findReceipt(key) == null).toList();
-        assertThat(unpaidKeys).isNotEmpty();
-        // A payout is not pending during an attempt.
-        unpaidKeys.forEach(key -> awaitPayout(key, payout -> payout.getState() == PayoutState.PENDING));
+        assertThat(keys)
+                .filteredOn(key -> bank.findReceipt(key) == null)
+                .isNotEmpty()
+                .allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
         bank.clearFaults();
-        awaitReceipts(keys);
+        ShardState state = firstPrimary.getNode().getState();
+        runUntil("every rejection is verified", () -> state.getOpenBatches().isEmpty());
+        long nowMs = firstPrimary.getLoop().currentTimeMillis();
+        List<Rejection> rejections =
+                keys.stream().map(key -> state.getPayout(key).getRejection()).toList();
+        assertThat(rejections)
+                .allMatch(rejection -> rejection.getBackoffMs() <= (nowMs - rejection.getFirstRejectedAtMs()) / 4);
+        long lastAttemptAtMs =
+                rejections.stream().mapToLong(Rejections::getNextAttemptAtMs).reduce(nowMs, Math::max);
+        cluster.runFor(lastAttemptAtMs - nowMs + 2_000);
+        assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
     }
 
     @Test

@@ -137,7 +137,8 @@ class PayFileRecoveryTest extends PayFileScenario {
     void asksAboutACorrectionOfAClosedRunWhoseFirstCorrectionHasNoLink(long seed) {
         startLosingHomeRecords(seed);
         cancelPartlyPaidRun("january", CYD, BOB);
-        write(createSession(), BOB.createRow("", "unlinked").request());
+        Wage movedWage = new Wage(BOB.accountId(), "", 9_000, "5550104");
+        write(createSession(), movedWage.createRow("", "unlinked").request());
         closeRun("january", "v2");
 
         recoverHomeShard();
