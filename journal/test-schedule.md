@@ -59,6 +59,7 @@ Maven 3.8 resolves a sibling module only in a build that has compiled it, and ru
 | Lint | 4:13 | 413 |
 | Cluster tests | 9:47 | 12,955 |
 
+A second run, with 5,000 seeds, took 19:40: 7:56 for the simulation, and 11:16 for the cluster tests. Other builds and tests ran beside parts of it.
 Runs of single phases on a loaded machine had suggested 10 to 12 minutes. The cluster tests alone need 6:45 of 32 processors, and CI's 5,000 seeds about 3 minutes more.
 The sum of CPU time is the limit. The next gains are fewer cluster starts, and cheaper idle clusters.
 

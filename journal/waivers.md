@@ -70,3 +70,8 @@ salvaged payout of that shard is offered as payable.
 
 The outside check scripts that force a failover after the loss of east now pass `--lost-witness` for its three witnesses. One that repeated
 one wage in ten pay runs now varies the amount. Their checks are unchanged.
+
+## A waiver that was answered and not recorded
+
+`ClosedBankIT` failed in 2 of 6 runs: the waiver got 200, but the shard went on waiting for that bank. By reading, the request was checked twice. The first check refused it while the change of provider was
+not yet applied, so nothing was appended. The second, which gave the answer, came after the change. The answer now depends on the recorded waiver.

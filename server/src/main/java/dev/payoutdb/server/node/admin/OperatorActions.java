@@ -202,15 +202,17 @@ public final class OperatorActions {
                 : Optional.empty();
     }
 
+    /** The answer depends on the recorded waiver, because a change of provider may remove the refusal during the request. */
     private Supplier<AdminResult.Builder> beginBankWaiver(OperatorAction action) {
-        Function<Ledger, String> explainRefusal = ledger -> BankWaivers.findRefusal(
-                        state, ledger, action.getWaiveBank().getProvider())
-                .orElse("");
+        String provider = action.getWaiveBank().getProvider();
         return beginLedgerAction(
                 action,
                 action.getWaiveBank().getLedgerEpoch(),
-                ledger -> explainRefusal.apply(ledger).isEmpty(),
-                explainRefusal);
+                ledger -> BankWaivers.findRefusal(state, ledger, provider).isEmpty(),
+                ledger -> ledger.row.getWaivedProvidersList().contains(provider)
+                        ? ""
+                        : BankWaivers.findRefusal(state, ledger, provider)
+                                .orElse("The provider changed during the request. Send it again."));
     }
 
     private Supplier<AdminResult.Builder> beginConfirmation(OperatorAction action) {
