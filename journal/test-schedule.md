@@ -31,7 +31,7 @@ Other builds and clusters shared the machine during nearly all measurements belo
 | A class-data-sharing archive for the clusters | 63 CPU-seconds for a start instead of 86. Creating it takes 35 s beside the simulation. | Yes |
 | Also `-XX:+AOTClassLinking` | 60, which is within the noise | No |
 | Also `-XX:CompileThresholdScaling=5`, without relocation of the archive | 54 instead of 60 | No. The code of a failover would stay interpreted for longer, which changes what the timeouts mean. |
-| The cluster tests of both modules in one pool, with one cluster for 3 processors | See below | Yes |
+| The cluster tests of both modules in one pool, with one cluster for 4 processors | See below | Yes |
 | One JVM for each class of unit tests | 1,270 CPU-seconds for 154 classes, of which about half may be starts and compilation | Yes. The classes cannot share a JVM concurrently, because some capture the log, and the three longest take 56 to 103 s. |
 | Lint and the simulation at `nice 19` beside the cluster tests | Not tried. It would fill the idle processors, but a starved primary fails a test. | No |
 
@@ -80,3 +80,8 @@ A test of a known issue expects an `AssertionError`, and 38 of 67 would also hav
 One design needed no edit of a test: accept only a failure whose stack frame is the test's last call. It was rejected without a trial, because `try` blocks and helpers move that call.
 It would also have been wrong for the simulation, whose monitor often finds the bug before the last assertion. I had moved such a step into a set-up myself, and the test failed.
 So the author marks the set-up with `runSetUp`, and `ExpectedFailureGuardTest` parses the sources to find a test without it. It cannot tell whether the guard covers the right steps.
+
+## Processors for each cluster
+
+Both whole runs had one cluster for each 3 processors. In the second, four further clusters were started by hand, and three tests failed; two had an unplanned failover. That margin is too small for a shared machine,
+and the phase is bound by CPU time in any case. So there is now one cluster for each 4 processors. No whole run has been timed with that.
