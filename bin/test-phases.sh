@@ -33,7 +33,7 @@ list_test_classes() {
   find "$1/src/test/java" -name "*$2.java" | LC_ALL=C sort | while IFS= read -r file; do
     class=${file#"$1/src/test/java/"}
     class=${class%.java}
-    grep -qE '^(public )?abstract class' "$file" || echo "${class//\//.}"
+    grep -qE '^(public )?(abstract class|@?interface) ' "$file" || echo "${class//\//.}"
   done
 }
 
