@@ -52,3 +52,24 @@ It now waits for the primary, as it does for a search of bodies, if the snapshot
 A fork of an undetected rollback has no forced ledger, so a repair can still archive it unsalvaged.
 
 **`latest` named the wrong ledger.** The runbook moves the role back after the lost site returns, and `ledger salvage list latest` then reported the switchover's 0 missing payouts. For these commands, `latest` is now the newest incident that has missing payouts.
+
+## Two more losses, found by reading and then reproduced
+
+**A candidate dropped its tail.** The gate on fetches does not cover a candidacy, which copies from the witnesses. So a node with such a tail started no candidacy by itself, but an operator's
+`failover` still named it, forced or not, and the remedy in `status` even advised that. The acknowledged payout then existed only in an archive file.
+
+| Option | Verdict |
+|---|---|
+| Refuse the operator too | If it is the last node, the shard never gets a primary, and only a primary can salvage. |
+| Put the tail's payouts into the new epoch's first chunk | The tail is truncated before the gap is copied, so a crash in between loses it. |
+| Read the archive file | Archives have no index and no release, and every ordinary truncation writes one. |
+| Keep the tail as a further log of the journal, as a witness does | Chosen. The journal orders the copy before the truncation, and the salvage already reads logs. |
+
+The rule that blocked the automatic candidacy is deleted, so the last node now takes over without an operator. After a forced failover, the primary polls the nodes and itself for such logs, because
+the candidate may fail and return as a follower.
+
+**A witness trimmed its detached logs.** A witness that skips records keeps its older ones in a detached log, until the trim position passes them. A forced failover to a lagging replica discards those
+records too, but only the active log was set aside. The new history's trim position then deleted them, and they were no part of the salvage. The detached logs are now set aside with the active one.
+My first scenario did not show it: the append that detaches a log also trims it, unless the witnesses are keeping records for a slow replica. That is the very replica to which such a failover goes.
+
+The trimming of the active log is safe, in a recovery too. It stops at the record that precedes the append, which both histories have, and so do all before it.

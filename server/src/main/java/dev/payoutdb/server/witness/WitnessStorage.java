@@ -11,8 +11,8 @@ import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.SalvagePage;
 import dev.payoutdb.core.proto.SalvageRead;
 import dev.payoutdb.core.proto.WitnessMetadata;
-import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.ChunkPages;
+import dev.payoutdb.server.protocol.LogIds;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.SalvageParts;
 import dev.payoutdb.storage.log.LogStore;
@@ -25,10 +25,7 @@ import java.util.Optional;
  * A witness's metadata and logs for one shard. A reset does not delete the log, which may hold the last copy of a body.
  * It detaches the log, which then serves only reads of bodies until the primary's trim position has passed it.
  */
-public final class WitnessStorage {
-    /** No shard number reaches this, because each shard has at least one bucket. */
-    private static final int LOG_ID_STRIDE = ShardMap.BUCKET_COUNT;
-
+final class WitnessStorage {
     private final LogStore store;
     private final int shard;
     private WitnessMetadata metadata;
@@ -48,11 +45,6 @@ public final class WitnessStorage {
             // The next start finds no trace of those bytes.
             store.sync(() -> {});
         }
-    }
-
-    /** Returns the shard to which the log with {@code logId} in a witness's store belongs. */
-    public static int getShard(int logId) {
-        return logId % LOG_ID_STRIDE;
     }
 
     WitnessMetadata getMetadata() {
@@ -118,8 +110,11 @@ public final class WitnessStorage {
         replaceActiveLog(base, metadata.toBuilder().addDetachedLogIndexes(metadata.getActiveLogIndex()));
     }
 
-    /** As {@link #resetTo}, but keeps the whole log until {@link #readSalvage} releases it. */
+    /** As {@link #resetTo}, but keeps the log, and the detached ones before it, until {@link #readSalvage} releases them. */
     void abandonLog(LogPoint base) {
+        saveMetadata(metadata.toBuilder()
+                .addAllAbandonedLogIndexes(metadata.getDetachedLogIndexesList())
+                .clearDetachedLogIndexes());
         replaceActiveLog(base, metadata.toBuilder().addAbandonedLogIndexes(metadata.getActiveLogIndex()));
     }
 
@@ -219,7 +214,7 @@ public final class WitnessStorage {
     }
 
     private ShardLog getLog(int index) {
-        return store.getLog(index * LOG_ID_STRIDE + shard);
+        return store.getLog(LogIds.compute(shard, index));
     }
 
     private static boolean isEmpty(ShardLog log) {

@@ -7,8 +7,8 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.server.protocol.LogIds;
 import dev.payoutdb.server.protocol.LogSummaries;
-import dev.payoutdb.server.witness.WitnessStorage;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.LogStore.VerificationStep;
 import dev.payoutdb.storage.log.ShardLog;
@@ -43,8 +43,11 @@ final class ObservedLogStore implements LogStore {
 
     @Override
     public ShardLog getLog(int logId) {
-        return logs.computeIfAbsent(
-                logId, _ -> new ObservedLog(WitnessStorage.getShard(logId), delegate.getLog(logId)));
+        if (isNode && logId != LogIds.getShard(logId)) {
+            // Only the salvage reads a node's abandoned tails, and the final audit checks that.
+            return delegate.getLog(logId);
+        }
+        return logs.computeIfAbsent(logId, _ -> new ObservedLog(LogIds.getShard(logId), delegate.getLog(logId)));
     }
 
     @Override

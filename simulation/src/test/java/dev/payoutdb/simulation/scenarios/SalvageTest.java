@@ -139,19 +139,108 @@ class SalvageTest extends ForcedScenario {
         assertThat(countPath("fetch.diverged")).isZero();
     }
 
-    @Test
-    void takesNoEpochOnANodeWithAnUnsalvagedTail() {
-        String key = loseEastWithAcknowledgedTail(2);
+    @SeededTest
+    void readsTheTailOfANodeThatAnOperatorNamesAsTheTargetOfAFailover(long seed) {
+        String key = loseEastWithAcknowledgedTail(seed);
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.FETCH));
+        firstPrimary.start();
+        cluster.runFor(2_000);
+
+        awaitPromotionAfter(() -> operator.failOver(firstPrimary));
+
+        network.removeAllFilters();
+        assertThat(cluster.getPrimary(0)).isEqualTo(firstPrimary);
+        awaitSalvage(List.of(key));
+    }
+
+    @SeededTest
+    void readsTheTailOfANodeThatIsTheTargetOfASecondForcedFailover(long seed) {
+        String key = loseEastWithAcknowledgedTail(seed);
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.FETCH));
+        firstPrimary.start();
+        cluster.runFor(2_000);
+
+        awaitPromotionAfter(() -> operator.forceFailover(firstPrimary, SPARE_WITNESS_GROUP));
+
+        network.removeAllFilters();
+        assertThat(getNewestLedger().isForced()).isTrue();
+        confirmAndSignOff();
+        awaitSalvage(List.of(key));
+    }
+
+    @SeededTest
+    void readsTheTailOfTheOnlyNodeAfterItsAutomaticPromotion(long seed) {
+        String key = loseEastWithAcknowledgedTail(seed);
         standby.crash();
         westReplica.crash();
 
-        firstPrimary.start();
-        cluster.runFor(TIMEOUT_MS);
+        awaitPromotionAfter(firstPrimary::start);
 
-        assertThat(getModel().getEpoch()).isEqualTo(2);
-        assertThat(firstPrimary.listConditionCodes()).contains("candidacy_blocked");
-        standby.start();
         awaitSalvage(List.of(key));
+    }
+
+    @SeededTest
+    void readsTheTailOfANodeWhoseCandidacyHasFailedAfterTheCopy(long seed) {
+        String key = loseEastWithAcknowledgedTail(seed);
+        standby.crash();
+        westReplica.crash();
+        PacketFilter appends = network.dropPackets(matchFrom(firstPrimary, MessageCase.WITNESS_APPEND));
+        firstPrimary.start();
+        awaitMatch(appends);
+        cluster.runFor(200);
+        firstPrimary.cutPower();
+        appends.remove();
+        awaitPromotionAfter(standby::start);
+
+        firstPrimary.start();
+
+        awaitSalvage(List.of(key));
+        assertThat(cluster.getPrimary(0)).isEqualTo(standby);
+    }
+
+    /** The witness has skipped records, so its older ones are in a detached log, which the trim position would pass. */
+    @SeededTest
+    void keepsTheDetachedLogOfAWitnessInUseUntilItsSalvageIsCommitted(long seed) {
+        start(seed, createEagerTrimming().setOneRegionWitnesses());
+        Machine survivor = getEastWitness(0);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        // The witnesses keep what this replica lacks, and the nodes do not.
+        network.dropPackets(packet -> packet.isReplication() && packet.involves(westReplica.getName()));
+        List<String> keys = writePayouts(3);
+        cluster.runFor(1_000);
+        survivor.crash();
+        writePayouts(30);
+        cluster.runFor(OBSERVATION_MS);
+        long resetCount = countPath("witness.log-reset");
+        survivor.start();
+        runUntil("the witness skips records", () -> countPath("witness.log-reset") > resetCount);
+        cluster.runFor(1_000);
+        westReplica.crash();
+        standby.destroy();
+        stopEastKeeping(survivor);
+        getEastWitness(1).start();
+        getEastWitness(2).start();
+        PacketFilter partition =
+                network.dropPackets(SimulatedCluster.matchPartition(List.of(survivor), cluster.getNodes(0)));
+        survivor.start();
+        westReplica.start();
+        cluster.runFor(3_000);
+        awaitPromotionAfter(() -> operator.forceFailover(westReplica, MAIN_WITNESS_GROUP));
+        setBankConnected(true);
+        confirmAndSignOff();
+        PacketFilter reads = network.dropPackets(matchTo(survivor, MessageCase.SALVAGE_READ));
+
+        partition.remove();
+        eastReplica.start();
+        writePayouts(30);
+        cluster.runFor(OBSERVATION_MS);
+        reads.remove();
+
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(listSalvage())
+                .extracting(payout -> payout.getEvidence().getIdempotencyKey())
+                .containsAll(keys);
     }
 
     private String loseEastWithAcknowledgedTail(long seed) {

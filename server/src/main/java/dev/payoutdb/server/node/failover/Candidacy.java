@@ -105,7 +105,7 @@ public final class Candidacy {
         grant = inputs.shardRecord().getGrant();
         recovery = new Recovery(grant.getEpoch(), context.getLog(), context.getState(), context::getMonotonicMs);
         epochStart = inputs.epochStart().toBuilder();
-        gapCopy = new GapCopy(context, scope, this::recordProgress);
+        gapCopy = new GapCopy(context, scope, inputs.shardRecord().getForcedEpoch(), this::recordProgress);
     }
 
     public void start() {

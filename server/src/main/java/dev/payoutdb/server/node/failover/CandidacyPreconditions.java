@@ -7,7 +7,6 @@ import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.protocol.Ancestry;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -60,20 +59,6 @@ final class CandidacyPreconditions {
                 "its log up to epoch=%d position=%d is an abandoned history, which two witnesses contradict"
                         .formatted(committed.getEpoch(), committed.getPosition()),
                 "Start the shard's other nodes, which have the later payouts. Keep this node's data, and do not force a failover to it while one of them can return.");
-    }
-
-    /** Returns and reports whether a candidacy would cut off records that a forced failover has discarded. {@code statuses} are a seal quorum. */
-    boolean hasUnsalvagedTail(List<WitnessStatus> statuses, long forcedEpoch) {
-        LogPoint end = context.getLog().getEnd();
-        boolean hasTail = end.getEpoch() < forcedEpoch
-                && Ancestry.compare(end, SealQuorum.selectEvidence(statuses, forcedEpoch)) == Ancestry.FORK;
-        if (hasTail) {
-            recordBlocker(
-                    "it has records that the forced failover of epoch=%d has discarded, and no primary has salvaged them"
-                            .formatted(forcedEpoch),
-                    "Start another node of the shard. If none is left, name this one in payoutdb failover, which only archives those records.");
-        }
-        return hasTail;
     }
 
     void reportUnfinishedForcedEpoch(long forcedEpoch) {

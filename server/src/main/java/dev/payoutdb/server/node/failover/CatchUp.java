@@ -22,7 +22,8 @@ final class CatchUp {
     void start(Map<String, WitnessStatus> survey, long forcedEpoch) {
         if (scope == null) {
             scope = context.createScope();
-            new GapCopy(context, scope, () -> {}).catchUp(CopyPlan.createCatchUp(context, survey, forcedEpoch));
+            new GapCopy(context, scope, forcedEpoch, () -> {})
+                    .catchUp(CopyPlan.createCatchUp(context, survey, forcedEpoch));
         }
     }
 

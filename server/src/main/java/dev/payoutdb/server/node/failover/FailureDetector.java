@@ -318,7 +318,7 @@ public final class FailureDetector {
                 return;
             }
         }
-        if (plan == null && mayStartCandidacy && !preconditions.hasUnsalvagedTail(statuses, survey.getForcedEpoch())) {
+        if (plan == null && mayStartCandidacy) {
             plan = findAutomaticPlan(statuses);
         }
         if (plan != null

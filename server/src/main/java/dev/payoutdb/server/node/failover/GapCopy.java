@@ -4,6 +4,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.server.node.replication.AbandonedTails;
 import dev.payoutdb.server.node.replication.ChunkWriter;
 import dev.payoutdb.server.node.shard.ChunkFetcher;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -30,6 +31,7 @@ final class GapCopy {
 
     private final ShardContext context;
     private final Scope scope;
+    private final long forcedEpoch;
     private final Runnable onProgress;
     private final ShardLog log;
     private final List<CopyPlan.Source> unreadSources = new ArrayList<>();
@@ -43,7 +45,8 @@ final class GapCopy {
 
     private int pendingSyncCount;
 
-    GapCopy(ShardContext context, Scope scope, Runnable onProgress) {
+    GapCopy(ShardContext context, Scope scope, long forcedEpoch, Runnable onProgress) {
+        this.forcedEpoch = forcedEpoch;
         this.onProgress = onProgress;
         this.context = context;
         this.scope = scope;
@@ -70,12 +73,20 @@ final class GapCopy {
         this.onFailed = onFailed;
         setPlan(sealedPlan);
         copiedPosition = findCommonPosition();
-        ChunkWriter.removeTail(log, copiedPosition);
+        removeTail();
         if (read == null) {
             readNextSource();
         } else if (!plan.hasSource(read.source)) {
             read.abandonIfSilent();
         }
+    }
+
+    /** A tail from before {@code forcedEpoch} may be acknowledged, although the evidence lacks it. */
+    private void removeTail() {
+        if (log.getEnd().getEpoch() < forcedEpoch) {
+            new AbandonedTails(context).saveTail(copiedPosition);
+        }
+        ChunkWriter.removeTail(log, copiedPosition);
     }
 
     private void setPlan(CopyPlan next) {
@@ -140,6 +151,9 @@ final class GapCopy {
                     && !log.contains(Protos.getFirstPoint(chunk));
             if (LogSummaries.contains(plan.evidence(), last)
                     && (!displacesTail || last.getPosition() <= plan.committedPosition())) {
+                if (displacesTail) {
+                    removeTail();
+                }
                 ChunkWriter.storeChunk(log, chunk);
                 copiedPosition = last.getPosition();
             }

@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.replication.SalvageServer;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.SalvageRules;
@@ -33,13 +34,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lists the payouts that only a returned witness or a forked node has. It reads one source and one page at a time, and commits each
  * page before the next, so its memory does not grow with their number. See journal/salvage.md.
  */
 public final class Salvager {
-    private static final long WITNESS_POLL_INTERVAL_MS = 2_000;
+    private static final long POLL_INTERVAL_MS = 2_000;
     private static final long REPLY_TIMEOUT_MS = 3_000;
     private static final long RETRY_INTERVAL_MS = 500;
 
@@ -50,7 +52,10 @@ public final class Salvager {
         long partId;
         long afterPosition;
 
-        /** The last reply that had no part left. */
+        /** Whether the present read asks a node for its fork, and not only for its abandoned tails. */
+        boolean readsFork;
+
+        /** The last reply about a fork that had no part left. */
         SalvagePage finalPage = SalvagePage.getDefaultInstance();
     }
 
@@ -95,14 +100,15 @@ public final class Salvager {
                 .flatMap(ledger -> ledger.getStart().getSourcesList().stream())
                 .map(RecoverySource::getName)
                 .collect(Collectors.toSet());
-        scope.repeat(
-                WITNESS_POLL_INTERVAL_MS,
-                () -> context.getProcessNames(ProcessKind.WITNESS).stream()
-                        .filter(witness -> named.contains(witness)
-                                || context.getWitnesses(witnessGroup).contains(witness)
-                                || context.getWitnesses("").contains(witness))
-                        .forEach(
-                                witness -> pollSource(witness, ledgers.getLast().getEpoch())));
+        scope.repeat(POLL_INTERVAL_MS, () -> {
+            Stream<String> witnesses = context.getProcessNames(ProcessKind.WITNESS).stream()
+                    .filter(witness -> named.contains(witness)
+                            || context.getWitnesses(witnessGroup).contains(witness)
+                            || context.getWitnesses("").contains(witness));
+            Stream<String> nodes = Stream.concat(Stream.of(context.getName()), context.getPeerNodes().stream());
+            Stream.concat(witnesses, nodes)
+                    .forEach(name -> pollSource(name, ledgers.getLast().getEpoch(), false));
+        });
     }
 
     private static boolean mayHaveLeftRecords(Ledger ledger) {
@@ -129,7 +135,8 @@ public final class Salvager {
                         .filter(ledger -> ledger.isForced() && ledger.getEpoch() > logEnd.getEpoch())
                         .mapToLong(Ledger::getEpoch)
                         .max()
-                        .orElse(commitLog.getEpoch()));
+                        .orElse(commitLog.getEpoch()),
+                true);
         return false;
     }
 
@@ -137,12 +144,13 @@ public final class Salvager {
         return sources.computeIfAbsent(name, _ -> new Source());
     }
 
-    private void pollSource(String name, long ledgerEpoch) {
+    private void pollSource(String name, long ledgerEpoch, boolean readsFork) {
         Source source = getSource(name);
         if (!isReading()
                 && !source.awaitsReply
                 && context.getMonotonicMs() - source.askedAtMs >= RETRY_INTERVAL_MS
                 && state.permits(ShardOperation.READ_ROWS)) {
+            source.readsFork = readsFork;
             requestPage(name, ledgerEpoch);
         }
     }
@@ -155,7 +163,7 @@ public final class Salvager {
                 .setPartId(source.partId)
                 .setAfterPosition(source.afterPosition)
                 .setWitnessGroup(witnessGroup);
-        if (context.getPeerNodes().contains(name)) {
+        if (source.readsFork) {
             read.setHistory(context.describeHistory());
         }
         state.getLedgers().getAll().stream()
@@ -167,6 +175,15 @@ public final class Salvager {
                         read.addReleasedPartIds(part.getId());
                     }
                 });
+        if (name.equals(context.getName())) {
+            scope.schedule(
+                    0,
+                    () -> receivePage(
+                            name,
+                            ledgerEpoch,
+                            new SalvageServer(context).readPage(read.build()).build()));
+            return;
+        }
         scope.request(
                 name,
                 context.createMessage().setSalvageRead(read),
@@ -176,7 +193,7 @@ public final class Salvager {
     }
 
     private void receivePage(String name, long ledgerEpoch, SalvagePage page) {
-        if (page.getPartId() == 0) {
+        if (page.getPartId() == 0 && getSource(name).readsFork) {
             getSource(name).finalPage = page;
         }
         // Full witnesses still take these records, because the forked region must rejoin before they can trim.

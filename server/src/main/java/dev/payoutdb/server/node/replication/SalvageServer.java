@@ -30,10 +30,17 @@ public final class SalvageServer {
     }
 
     public void receiveRead(String primary, Envelope request) {
-        SalvageRead read = request.getSalvageRead();
+        context.send(primary, Protos.createReply(request).setSalvagePage(readPage(request.getSalvageRead())));
+    }
+
+    public SalvagePage.Builder readPage(SalvageRead read) {
+        List<SalvageParts.Part> parts =
+                new ArrayList<>(new AbandonedTails(context).listParts(read.getReleasedPartIdsList()));
+        if (!read.hasHistory()) {
+            return SalvageParts.readPage(parts, read);
+        }
         ShardLog log = context.getLog();
         long forkPosition = Math.max(0, LogSummaries.findCommonPosition(context.describeHistory(), read.getHistory()));
-        List<SalvageParts.Part> parts = new ArrayList<>();
         // The repair of a damaged state waits for the primary, which must not wait for that state.
         if (!context.getState().isReloading()
                 && context.stateMachine().findDamage().isEmpty()) {
@@ -50,12 +57,9 @@ public final class SalvageServer {
                     position -> readEarlierSalvage(position, base.getPosition())));
         }
         parts.add(SalvageParts.createLogPart(log, forkPosition, context.getPageBytes()));
-        context.send(
-                primary,
-                Protos.createReply(request)
-                        .setSalvagePage(SalvageParts.readPage(parts, read)
-                                .setIncarnation(context.messenger().getIncarnation())
-                                .setLogEnd(log.getEnd())));
+        return SalvageParts.readPage(parts, read)
+                .setIncarnation(context.messenger().getIncarnation())
+                .setLogEnd(log.getEnd());
     }
 
     private SalvagePage.Builder readPayouts(long afterPosition, long endPosition) {
