@@ -19,6 +19,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -43,6 +45,7 @@ public final class History {
     private final List<Observation> observations = new ArrayList<>();
     private final List<Promotion> promotions = new CopyOnWriteArrayList<>();
     private final List<DeliveryFault> deliveryFaults = new CopyOnWriteArrayList<>();
+    private final Set<TokenEpoch> tokenEpochs = ConcurrentHashMap.newKeySet();
     private final Violations violations = new Violations();
     /** The number of leading {@code observations} that are from earlier runs. Guarded by {@code observations}. */
     private int inheritedCount;
@@ -61,6 +64,7 @@ public final class History {
             long droppedCount,
             List<Promotion> promotions,
             List<DeliveryFault> deliveryFaults,
+            Set<TokenEpoch> tokenEpochs,
             List<Violation> violations) {}
 
     public History(KeySpace keySpace) {
@@ -174,6 +178,20 @@ public final class History {
         }
     }
 
+    /** Records the epochs of a session token that the cluster has issued. */
+    public void recordToken(String token) {
+        try {
+            for (TokenEpoch epoch : TokenEpoch.decodeToken(token)) {
+                // Unlike add, contains takes no lock.
+                if (!tokenEpochs.contains(epoch)) {
+                    tokenEpochs.add(epoch);
+                }
+            }
+        } catch (IllegalArgumentException e) {
+            violations.add(Promise.API, "a reply has a malformed session token", token + ": " + e.getMessage());
+        }
+    }
+
     public void recordPromotion(int shard, long epoch, long seenMicros) {
         promotions.add(new Promotion(shard, epoch, seenMicros));
     }
@@ -236,6 +254,10 @@ public final class History {
         return deliveryFaults;
     }
 
+    Set<TokenEpoch> getTokenEpochs() {
+        return tokenEpochs;
+    }
+
     List<Violation> getViolations() {
         return violations.toList();
     }
@@ -256,7 +278,7 @@ public final class History {
     private Events createEvents() {
         synchronized (observations) {
             return new Events(
-                    getObservations(), inheritedCount, droppedCount, promotions, deliveryFaults, getViolations());
+                    getObservations(), inheritedCount, droppedCount, promotions, deliveryFaults, tokenEpochs, getViolations());
         }
     }
 
@@ -275,6 +297,7 @@ public final class History {
             history.droppedCount = events.droppedCount();
             history.promotions.addAll(events.promotions());
             history.deliveryFaults.addAll(events.deliveryFaults());
+            history.tokenEpochs.addAll(events.tokenEpochs());
             events.violations().forEach(history.violations::add);
             return history;
         }

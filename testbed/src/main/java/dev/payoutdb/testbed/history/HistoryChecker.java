@@ -106,6 +106,7 @@ public final class HistoryChecker {
             context.addCount(Tally.DROPPED_OBSERVATIONS, store.getHistory().getDroppedObservationCount());
             fenceCheck.checkCommits(store);
         }
+        EpochCheck.checkEpochs(context);
         AccountCheck accountCheck = new AccountCheck(context);
         runInParallel(
                 accountCheck.sampleAccounts().entrySet(),

@@ -7,9 +7,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -17,9 +21,13 @@ import org.HdrHistogram.Histogram;
 final class ReceiptCheck {
     private static final int KEYS_PER_LOOKUP = 10_000;
 
+    /** How far a client's clock may be behind the provider's, in addition to {@link CheckOptions#clockTolerance}. */
+    private static final long CLIENT_CLOCK_TOLERANCE_MICROS = 500_000;
+
     private final CheckContext context;
     private final FenceCheck fenceCheck;
     private final Map<StoredPayouts, BitSet> arrivals = new HashMap<>();
+    private final Map<StoredPayouts, Map<Integer, Observation>> firstFinalObservations = new HashMap<>();
     private final LongSet foreignKeyHashes = new LongOpenHashSet();
     private final Histogram latencyMicros = new Histogram(3);
 
@@ -97,10 +105,37 @@ final class ReceiptCheck {
         compareState(store, index, receipt);
         long receivedMicros = ApiModel.parseMicros(receipt.receivedAt());
         fenceCheck.checkArrival(store, index, receipt, receivedMicros);
+        checkFirstFinalObservation(store, index, receipt, receivedMicros);
         long sentMicros = store.getHistory().getPayouts().getFirstSentMicros(index);
         if (sentMicros >= context.getOptions().latencyStartMicros()) {
             latencyMicros.recordValue(Math.max(0, receivedMicros - sentMicros));
         }
+    }
+
+    /** Only another server, such as a sandbox, can have settled a payout that the provider had not received yet. */
+    private void checkFirstFinalObservation(StoredPayouts store, int index, Receipt receipt, long receivedMicros) {
+        Observation observation = firstFinalObservations
+                .computeIfAbsent(store, _ -> findFirstFinalObservations(store.getHistory()))
+                .get(index);
+        long toleranceMicros =
+                CLIENT_CLOCK_TOLERANCE_MICROS + context.getOptions().clockTolerance().toNanos() / 1000;
+        if (observation != null && observation.exchange().receivedMicros() + toleranceMicros < receivedMicros) {
+            context.report(
+                    Promise.API,
+                    "a payout was paid or declined before the provider received it",
+                    observation + " before " + receipt);
+        }
+    }
+
+    /** Returns, by payout index, the earliest observation of the state {@code paid} or {@code declined}. */
+    private static Map<Integer, Observation> findFirstFinalObservations(History history) {
+        return history.getObservations().stream()
+                .filter(observation -> ApiModel.isFinalState(observation.state()))
+                .collect(Collectors.toMap(
+                        Observation::subject,
+                        Function.identity(),
+                        BinaryOperator.minBy(Comparator.comparingLong(
+                                observation -> observation.exchange().receivedMicros()))));
     }
 
     private BitSet getArrivals(StoredPayouts store) {

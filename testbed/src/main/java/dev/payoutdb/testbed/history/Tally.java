@@ -26,5 +26,7 @@ public enum Tally {
     CHECKED_READS,
     /** Sampled answers that were not checked, because the history had reached {@link History#MAX_OBSERVATIONS}. */
     DROPPED_OBSERVATIONS,
-    CHECKED_ACCOUNTS
+    CHECKED_ACCOUNTS,
+    /** The different epoch IDs in the sampled session tokens. */
+    CHECKED_EPOCH_IDS
 }

@@ -119,7 +119,7 @@ final class ReadOperation {
                 history.getTimeMicros(),
                 query.budgetMs(),
                 session.isRecorded() ? reply.getServedBy().intern() : reply.getServedBy());
-        session.acceptReply(reply);
+        session.acceptReply(reply, history);
         Problem problem = reply.isSuccess()
                         || (reply.getStatus() == 404 && reply.parseProblem().isNotFound())
                 ? recordAnswer(reply, exchange)

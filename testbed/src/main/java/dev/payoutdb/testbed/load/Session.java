@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.load;
 
+import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.Observation;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
@@ -40,10 +41,14 @@ final class Session {
         return token;
     }
 
-    void acceptReply(Reply reply) {
+    void acceptReply(Reply reply, History history) {
         requestCount++;
-        if (id != Observation.NO_SESSION && reply.getToken() != null) {
-            token = reply.getToken();
+        String replyToken = reply.getToken();
+        if (id != Observation.NO_SESSION && replyToken != null && !replyToken.equals(token)) {
+            token = replyToken;
+            if (recorded) {
+                history.recordToken(replyToken);
+            }
         }
     }
 

@@ -75,7 +75,7 @@ final class WriteOperation {
     private void handleReply(Reply reply, long sentMicros) {
         Exchange exchange =
                 new Exchange(session.getId(), sentMicros, history.getTimeMicros(), Observation.NO_BUDGET, "");
-        session.acceptReply(reply);
+        session.acceptReply(reply, history);
         List<Result> results = parseResults(reply);
         checkState(
                 results.size() == remaining.length,

@@ -3,6 +3,8 @@ package dev.payoutdb.testbed.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.payoutdb.core.Epoch;
+import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.testbed.history.ApiModel.Commit;
 import dev.payoutdb.testbed.history.ApiModel.Destination;
 import dev.payoutdb.testbed.history.ApiModel.Gap;
@@ -20,6 +22,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each test plants one violation in a correct run, and expects the checker to name it.
@@ -291,6 +295,72 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsPaidPayoutWithReceiptOfAnotherBank() {
+        changeStoredPayout(ON_PRIMARY, "receipt_id", "sandbox-1");
+        assertViolation(Promise.API, "differs from its receipt");
+    }
+
+    @Test
+    void findsPayoutThatWasPaidBeforeItsArrival() {
+        observePayout(Observation.NO_SESSION, 17, 0, IN_NEW_EPOCH, 100, "paid");
+        assertThat(checkHistory().violations()).isEmpty();
+
+        observePayout(Observation.NO_SESSION, 16, 0, IN_NEW_EPOCH, 100, "paid");
+        assertViolation(Promise.API, "paid or declined before the provider received it");
+    }
+
+    @Test
+    void passesTokensOfOneLogForEachShard() {
+        SessionToken token = createToken(3, 2, 21, 7)
+                .merge(createToken(3, 3, 22, 7))
+                .merge(createToken(5, 2, 23, 8));
+        history.recordToken(token.encode());
+        history.recordToken(createToken(3, 2, 21, 0).encode());
+        history.recordToken(SessionToken.createEmpty("cluster").encode());
+
+        assertThat(history.getTokenEpochs()).contains(new TokenEpoch(5, 2, 23, 8));
+        assertThat(checkHistory().violations()).isEmpty();
+        assertThat(checkHistory().counts()).containsEntry(Tally.CHECKED_EPOCH_IDS, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {22, Epoch.NO_ID})
+    void findsEpochNumberWithTwoIds(int secondId) {
+        history.recordToken(createToken(0, 2, 21, 7).encode());
+        history.recordToken(createToken(0, 2, secondId, 7).encode());
+        assertViolation(Promise.P3, "one epoch number with two IDs");
+    }
+
+    @Test
+    void findsEpochNumberWithTwoIdsInDifferentHistories(@TempDir Path directory) throws IOException {
+        History other = new History(new KeySpace(1, 1L << 32));
+        other.recordToken(createToken(0, 2, 22, 7).encode());
+        other.write(directory.resolve("history.bin"));
+        history.recordToken(createToken(0, 2, 21, 7).encode());
+
+        assertThat(new HistoryChecker(cluster)
+                        .check(List.of(history, History.read(directory.resolve("history.bin"))), OPTIONS)
+                        .violations())
+                .extracting(Violation::rule)
+                .containsExactly("tokens name one epoch number with two IDs");
+    }
+
+    @Test
+    void findsShardWithTwoOrigins() {
+        history.recordToken(createToken(0, 1, 21, 7).encode());
+        history.recordToken(createToken(0, 2, 22, 8).encode());
+        assertViolation(Promise.P3, "one shard with two origins");
+    }
+
+    /** The cases are not base64url, too short, of version 2, and cut inside an entry. */
+    @ParameterizedTest
+    @ValueSource(strings = {"?", "AwAA", "AgAAAAAAAAAAAAAAAA", "AwAAAAAAAAAAAAEAAAAA"})
+    void findsMalformedToken(String token) {
+        history.recordToken(token);
+        assertViolation(Promise.API, "malformed session token");
+    }
+
+    @Test
     void findsPaidPayoutThatBankDeclined() {
         cluster.receipts.set(0, withField(cluster.receipts.getFirst(), "result", "declined"));
         assertViolation(Promise.API, "differs from its receipt");
@@ -458,6 +528,10 @@ class HistoryCheckerTest {
                         .map(Violation::rule))
                 .anyMatch(actual -> actual.contains(rule));
         assertThat(verdict.isPassed()).isFalse();
+    }
+
+    private static SessionToken createToken(int shard, long epoch, int epochId, int origin) {
+        return SessionToken.createEmpty("cluster").advance(shard, new Epoch(epoch, epochId), 1000, origin);
     }
 
     private int sendPayout(long sentMicros) {
