@@ -299,6 +299,22 @@ The other deleted tests checked the client's guesses, its samples of unavailable
 | `SalvageIT` | Changed behavior, and stricter: a finding refuses the whole run, also at another amount. |
 | `CancellationTest`, `HealthIT`, `PayrollWorkload` | An account for each payout, a wait for the payment, and one more kind of repetition. No assertion changed. |
 
+### Changes from `8515c875` to `fdfe36b8`
+
+Another model, which had written none of them, read every changed test. Tests that only gained assertions are not listed.
+
+| Test | Verdict |
+|---|---|
+| `BankBehaviorTest.keepsTheRestOfABacklogPending*` | Stricter about `pending`, and **weaker** about recovery. Its deadline came from the rows' own timestamps, and the verification had only the general timeout, so about 60 s could pass instead of 30 s. The backoff justifies only part of that. The last attempt is now due within 38 s of the fault's end. It takes 34.3 s, of which 9.3 s are the verification. |
+| `WitnessSpaceTest.acceptsWritesAgainWhenAnIdle*` | As strict, and the change was necessary. With a compactor that stops after one step, all three seeds fail. With the old set-up all three pass, because a full witness now drops its retention. |
+| `ProviderJsonTest` | **Weaker:** it cleared the new field `arrival_result` before the comparison, and no test checked that the decoder sets it. It now asserts the field in all nine cases. |
+| `PayFileRecoveryTest.asksAboutACorrectionOfAClosedRun*` | **A case was lost:** the correction to another destination had replaced the one to the same destination. Both run now. |
+| `BackoffQueueTest` | As strict. Its payouts start with the longest backoff, so that the new limit of doubling does not apply, and a new test checks that limit. |
+| `PayRunWorkload` | It closes the runs that it cancels, so later runs of their accounts are written instead of refused. `PayrollWorkload` still leaves cancelled runs open. |
+| `dialogs.test.js` | One payout has another account. No assertion changed. |
+| `RollbackLimitsTest` | New. It skips the final audit, also in its two passing cases, so these show only what they assert. |
+| `bin/test` | A cluster test gets four processors instead of three. That is an easier condition, and no limit changed. |
+
 ## Finds of the models that tested 0.7.0 and that are still open
 
 They are in the README's known issues. One run also ended undiagnosed: a random load with a forced failover paid nobody twice, but its rerun was refused for 22 rows, and 20 of 140 wages stayed unpaid.

@@ -137,6 +137,7 @@ class BankBehaviorTest extends Scenario {
                 .isNotEmpty()
                 .allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
         bank.clearFaults();
+        long clearedAtMs = firstPrimary.getLoop().currentTimeMillis();
         ShardState state = firstPrimary.getNode().getState();
         runUntil("every rejection is verified", () -> state.getOpenBatches().isEmpty());
         long nowMs = firstPrimary.getLoop().currentTimeMillis();
@@ -146,6 +147,9 @@ class BankBehaviorTest extends Scenario {
                 .allMatch(rejection -> rejection.getBackoffMs() <= (nowMs - rejection.getFirstRejectedAtMs()) / 4);
         long lastAttemptAtMs =
                 rejections.stream().mapToLong(Rejections::getNextAttemptAtMs).reduce(nowMs, Math::max);
+        assertThat(lastAttemptAtMs - clearedAtMs)
+                .as("milliseconds until the last attempt: 12 s of verification, and a quarter of 104 s")
+                .isLessThanOrEqualTo(38_000);
         cluster.runFor(lastAttemptAtMs - nowMs + 2_000);
         assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
     }

@@ -135,10 +135,18 @@ class PayFileRecoveryTest extends PayFileScenario {
 
     @SeededTest
     void asksAboutACorrectionOfAClosedRunWhoseFirstCorrectionHasNoLink(long seed) {
+        assertFindingAfterUnlinkedCorrection(seed, BOB);
+    }
+
+    @SeededTest
+    void asksAboutACorrectionOfAClosedRunWhoseUnlinkedCorrectionHasAnotherDestination(long seed) {
+        assertFindingAfterUnlinkedCorrection(seed, new Wage(BOB.accountId(), "", 9_000, "5550104"));
+    }
+
+    private void assertFindingAfterUnlinkedCorrection(long seed, Wage correctedWage) {
         startLosingHomeRecords(seed);
         cancelPartlyPaidRun("january", CYD, BOB);
-        Wage movedWage = new Wage(BOB.accountId(), "", 9_000, "5550104");
-        write(createSession(), movedWage.createRow("", "unlinked").request());
+        write(createSession(), correctedWage.createRow("", "unlinked").request());
         closeRun("january", "v2");
 
         recoverHomeShard();

@@ -278,7 +278,13 @@ public final class History {
     private Events createEvents() {
         synchronized (observations) {
             return new Events(
-                    getObservations(), inheritedCount, droppedCount, promotions, deliveryFaults, tokenEpochs, getViolations());
+                    getObservations(),
+                    inheritedCount,
+                    droppedCount,
+                    promotions,
+                    deliveryFaults,
+                    tokenEpochs,
+                    getViolations());
         }
     }
 

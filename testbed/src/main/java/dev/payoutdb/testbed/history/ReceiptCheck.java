@@ -117,8 +117,8 @@ final class ReceiptCheck {
         Observation observation = firstFinalObservations
                 .computeIfAbsent(store, _ -> findFirstFinalObservations(store.getHistory()))
                 .get(index);
-        long toleranceMicros =
-                CLIENT_CLOCK_TOLERANCE_MICROS + context.getOptions().clockTolerance().toNanos() / 1000;
+        long toleranceMicros = CLIENT_CLOCK_TOLERANCE_MICROS
+                + context.getOptions().clockTolerance().toNanos() / 1000;
         if (observation != null && observation.exchange().receivedMicros() + toleranceMicros < receivedMicros) {
             context.report(
                     Promise.API,

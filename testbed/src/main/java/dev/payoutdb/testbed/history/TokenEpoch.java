@@ -37,7 +37,8 @@ record TokenEpoch(int shard, long number, long id, long origin) {
                 epochs.add(new TokenEpoch(shard, number, input.readUInt64(), origin));
             }
         } catch (IOException e) {
-            throw new IllegalArgumentException("the token's entry at index=%d is malformed".formatted(epochs.size()), e);
+            throw new IllegalArgumentException(
+                    "the token's entry at index=%d is malformed".formatted(epochs.size()), e);
         }
         return epochs;
     }

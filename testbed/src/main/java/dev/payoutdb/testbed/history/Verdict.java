@@ -50,7 +50,12 @@ public record Verdict(List<Violation> violations, Map<Tally, Long> counts, Laten
                 "States", Tally.PAID, Tally.DECLINED, Tally.PENDING, Tally.UNCERTAIN, Tally.UNSETTLED_WITH_RECEIPT));
         text.append(formatCounts(
                 "Gaps", Tally.LEDGERS, Tally.UNSIGNED_LEDGERS, Tally.RECOVERED, Tally.RECONSTRUCTED, Tally.UNRESOLVED));
-        text.append(formatCounts("Other", Tally.CHECKED_READS, Tally.CHECKED_ACCOUNTS, Tally.CHECKED_EPOCH_IDS, Tally.IN_FLIGHT_ARRIVALS));
+        text.append(formatCounts(
+                "Other",
+                Tally.CHECKED_READS,
+                Tally.CHECKED_ACCOUNTS,
+                Tally.CHECKED_EPOCH_IDS,
+                Tally.IN_FLIGHT_ARRIVALS));
         if (getCount(Tally.DROPPED_OBSERVATIONS) > 0) {
             text.append("WARNING: the history was full, so the last %,d sampled answers were not checked for P3%n"
                     .formatted(getCount(Tally.DROPPED_OBSERVATIONS)));

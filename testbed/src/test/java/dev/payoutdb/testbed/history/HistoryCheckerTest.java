@@ -311,9 +311,8 @@ class HistoryCheckerTest {
 
     @Test
     void passesTokensOfOneLogForEachShard() {
-        SessionToken token = createToken(3, 2, 21, 7)
-                .merge(createToken(3, 3, 22, 7))
-                .merge(createToken(5, 2, 23, 8));
+        SessionToken token =
+                createToken(3, 2, 21, 7).merge(createToken(3, 3, 22, 7)).merge(createToken(5, 2, 23, 8));
         history.recordToken(token.encode());
         history.recordToken(createToken(3, 2, 21, 0).encode());
         history.recordToken(SessionToken.createEmpty("cluster").encode());

@@ -37,6 +37,8 @@ class ProviderJsonTest {
         Receipt receipt = decodeBetweenValidReceipts(VALID_RECEIPT.replace(original, replacement));
         assertThat(receipt.getInvalidReason()).contains(expectedField);
         assertThat(receipt.getMayBeReturn()).isEqualTo(original.equals("\"paid\""));
+        boolean isIdentifiedArrival = !receipt.getMayBeReturn() && !expectedKey.isEmpty() && !expectedId.isEmpty();
+        assertThat(receipt.getArrivalResult()).isEqualTo(isIdentifiedArrival ? "paid" : "");
         assertThat(receipt.toBuilder()
                         .setMayBeReturn(true)
                         .clearUnknownResult()
