@@ -1,6 +1,5 @@
 package dev.payoutdb.cli;
 
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.ZstdInputStream;
 import dev.payoutdb.cli.support.ExitCodes;
 import dev.payoutdb.client.ApiJson;
+import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.PayRun;
@@ -28,7 +28,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backs up a cluster under load, loses every disk, restores it, and runs the payrolls again. */
 class BackupIT extends AbstractCommandTest {
@@ -104,33 +103,37 @@ class BackupIT extends AbstractCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A wholly lost run looks like a new one", withExceptions = AssertionError.class)
-    void flagsAWhollyLostRunWithoutOriginTags() {
-        runSetUp(() -> {
-            startCluster(createOptions().setShardCount(2), "east", "west");
-            payAndRestoreEarlierBackup();
-            payIntoPartlyLostRun("new");
-            assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
-        });
+    void flagsAWhollyLostRunWithoutOriginTags() throws IOException {
+        startCluster(createOptions().setShardCount(2), "east", "west");
+        payAndRestoreEarlierBackup();
+        payIntoPartlyLostRun("new");
+        assertThat(readPartlyLostRun().payoutCount()).isEqualTo(1);
 
         assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+
+        payLostFile();
+        assertThat(readPartlyLostRun().mayOmitPayouts()).as("may_omit_payouts").isFalse();
     }
 
+    /** The restored state equals that of {@link #flagsARunThatHasLostAFurtherFile}, apart from names. */
     @Test
-    @ExpectedToFail(
-            value = "Any rebuilt payout without a run flags every earlier run",
-            withExceptions = AssertionError.class)
-    void doesNotFlagAWholeRunWithoutOriginTags() {
-        runSetUp(() -> {
-            startCluster(createOptions().setShardCount(2), "east");
-            runCommand(0, "pay", writePayroll("whole"), "--pay-run", "whole", "--wait");
-            awaitFollowers();
-            payAndRestoreEarlierBackup();
-        });
+    void flagsAWholeRunWithoutOriginTagsAndPaysItsCorrection() throws IOException {
+        startCluster(createOptions().setShardCount(2), "east");
+        runCommand(0, "outbox", "pause", "--all", "--reason", "keep unsent");
+        runCommand(0, "pay", writePayroll("whole"), "--pay-run", "whole");
+        runCommand(0, "pay-run", "cancel", "whole", "--reason", "wrong file", "--yes");
+        runCommand(0, "outbox", "resume", "--all", "--reason", "cancelled");
+        awaitFollowers();
+        payAndRestoreEarlierBackup();
+        PayRunClient run = client.openSession().openPayRun("whole");
+        assertThat(run.getSummary().mayOmitPayouts()).as("may_omit_payouts").isTrue();
+        Path correction = Path.of(writePayroll("whole"));
+        Files.writeString(correction, Files.readString(correction).replace("whole,whole", "corrected,whole"));
 
-        assertThat(client.openSession().openPayRun("whole").getSummary().mayOmitPayouts())
-                .as("may_omit_payouts")
-                .isFalse();
+        runCommand(0, "pay", correction.toString(), "--pay-run", "v2", "--corrects", "whole", "--wait");
+
+        payLostFile();
+        assertThat(run.getSummary().mayOmitPayouts()).as("may_omit_payouts").isFalse();
     }
 
     private void startWithOriginEcho() {

@@ -257,7 +257,7 @@ public final class PayRunCommand {
             }
             if (run.mayOmitPayouts()) {
                 terminal.printLine(
-                        "These counts may omit rows that the bank paid before a restore, a forced failover or an upgrade. Before you pay a corrected file, pay each of the run's files again under this ID, which sends nothing, and repeat this command. This note stays until every rebuilt payout is submitted again.");
+                        "These counts may omit rows that the bank paid before a restore, a forced failover or an upgrade. Pay each of the run's files again under this ID, which sends nothing, and repeat this command. This note stays until every rebuilt payout is submitted again.");
             }
             if (run.undecidedCount() > 0) {
                 terminal.printLine(

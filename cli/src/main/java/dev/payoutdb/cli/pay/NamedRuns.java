@@ -13,14 +13,8 @@ import org.jspecify.annotations.Nullable;
 record NamedRuns(PayoutdbClient client, RequestRetrier retrier, PayrollOptions options, Terminal terminal) {
     /** Checks all the runs. Then it closes those of {@code --close-run}, because their wages would refuse the file. */
     void prepareRuns() {
-        for (String runId : options.correctedRunIds) {
-            if (readCancelledRun(runId).mayOmitPayouts() && !options.allowsMissingRows) {
-                throw createError(
-                        "The pay run %s may omit paid rows, because of a restore, a forced failover or an upgrade. First pay its file again under that ID, which sends nothing. If you have, keep --corrects and add --allow-missing-rows.",
-                        runId);
-            }
-        }
-        options.closedRunIds.forEach(this::readCancelledRun);
+        options.correctedRunIds.forEach(this::requireCancelledRun);
+        options.closedRunIds.forEach(this::requireCancelledRun);
         if (!options.isDryRun) {
             options.closedRunIds.forEach(runId -> closeRun(runId, null));
         }
@@ -44,7 +38,7 @@ record NamedRuns(PayoutdbClient client, RequestRetrier retrier, PayrollOptions o
         terminal.printNote("note: The cancelled pay run %s is closed.".formatted(runId));
     }
 
-    private PayRun readCancelledRun(String runId) {
+    private void requireCancelledRun(String runId) {
         PayRun run;
         try {
             run = retrier.execute(() -> openRun(runId).getSummary());
@@ -59,7 +53,6 @@ record NamedRuns(PayoutdbClient client, RequestRetrier retrier, PayrollOptions o
                     "The cancellation of the pay run %s has not reached every shard, so its rows can still be paid. Repeat pay-run cancel first.",
                     runId);
         }
-        return run;
     }
 
     private PayRunClient openRun(String runId) {

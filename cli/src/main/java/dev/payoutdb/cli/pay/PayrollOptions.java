@@ -104,12 +104,6 @@ final class PayrollOptions {
     boolean allowsRepeatedWages;
 
     @Option(
-            names = "--allow-missing-rows",
-            description =
-                    "Accept a run of --corrects that may omit paid rows, as after a restore. The file is still compared with the rows that the run has.")
-    boolean allowsMissingRows;
-
-    @Option(
             names = "--corrects",
             paramLabel = "ID",
             description =

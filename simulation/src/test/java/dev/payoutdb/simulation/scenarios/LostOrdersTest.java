@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.CancellationGroup;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
 class LostOrdersTest extends ForcedScenario {
@@ -365,15 +363,23 @@ class LostOrdersTest extends ForcedScenario {
                 .noneMatch(PayoutOutcomes::isOwed);
     }
 
-    /** A corrected file has paid the wage without {@code replaces}. */
+    /**
+     * Either the lost reissue was stopped and a correction without {@code replaces} has paid the wage, or this is its first reissue
+     * and nothing has. The evidence is equal, so the wage stays owed until an operator decides.
+     */
     @Test
-    @ExpectedToFail(
-            value = "A lost reissue cannot be told from a first one, whose wage the corrected file has left out",
-            withExceptions = AssertionError.class)
-    void owesNoWageOfAnUnlinkedCorrectionWhoseReissueIsRepeatedAfterTheCancellation() {
-        runSetUp(() -> repeatCancellationOfReissue(false));
+    void owesAWageWhoseReissueFollowsTheRepeatedCancellationUntilItIsWrittenOff() {
+        PayoutRequest reissue = repeatCancellationOfReissue(false);
+
+        assertThat(readPayout("replacement")).matches(PayoutOutcomes::isOwed);
+        assertThat(writeInPayRun(reissue, "").toString())
+                .contains("If another run has paid this wage, write the payout off");
+
+        cancellations.writeOffPayout(readPayout("replacement").getEvidence());
+        cluster.runFor(1_000);
 
         assertThat(PayoutOutcomes.isOwed(readPayout("replacement"))).isFalse();
+        assertThat(bank.findReceipt(reissue.getIdempotencyKey())).isNull();
     }
 
     /** The corrected file's row names the stopped reissue in {@code replaces}, and the bank's echo of that survives the restore. */

@@ -105,6 +105,26 @@ class PayFileRecoveryTest extends PayFileScenario {
         assertPaymentCount(1, ANN, BOB);
     }
 
+    /** The rebuilt wage has lost its file, so the unsent one at its destination may be its repetition. */
+    @SeededTest
+    void paysTheUnsentWageOfAJointAccountOnceItsFindingIsWaived(long seed) {
+        startPayroll(seed);
+        cluster.runFor(3_000);
+        List<ShardBackup> backups = cluster.getShards().stream()
+                .map(shard -> ShardBackup.create(cluster.getPrimary(shard)))
+                .toList();
+        Wage partner = ANN.withAccountNumber(BOB.accountNumber());
+        runClient(createClient(declareRun("january"), BOB, partner).killAfterRows(1));
+        awaitState(BOB.deriveKey("january"), PayoutState.PAID);
+        restoreCluster(backups);
+
+        assertFindings(tryPay(declareRun("january"), BOB, partner), Kind.REPEATED_WAGE);
+        pay(declareRun("january").setAllowRepeatedWages(true), BOB, partner);
+
+        awaitState(partner.deriveKey("january"), PayoutState.PAID);
+        assertPaymentCount(2, BOB);
+    }
+
     @SeededTest
     void finishesALostFileWithoutAddRows(long seed) {
         startLosingHomeRecords(seed);
@@ -182,6 +202,40 @@ class PayFileRecoveryTest extends PayFileScenario {
 
     @SeededTest
     void asksAboutACorrectionOfARunThatWasSubmittedAgainAfterItsCorrectionWasLost(long seed) {
+        restoreBeforeUnlinkedCorrection(seed, BOB.withAmount(2));
+
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB, ANN), Kind.CANCELLED_RUN);
+        pay(declareCorrection("v3", "january"), ANN);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    /** The lost correction has other bank numbers, and its claim has expired, so only its account shows it. */
+    @SeededTest
+    void asksAboutACorrectionWhoseAccountHasAPayoutThatIsKnownOnlyFromItsReceipt(long seed) {
+        Wage movedWage = BOB.withAccountNumber("5550104");
+        restoreBeforeUnlinkedCorrection(seed, movedWage);
+        advanceClocks(40 * DAY_MS);
+
+        Outcome outcome = tryPay(declareCorrection("v3", "january"), BOB, ANN);
+
+        assertFindings(outcome, Kind.CANCELLED_RUN);
+        pay(declareCorrection("v3", "january"), ANN);
+        assertPaymentCount(1, ANN, movedWage);
+        assertPaymentCount(0, BOB);
+    }
+
+    @SeededTest
+    void replaysALostCorrectionOfARowThatHadNoPayout(long seed) {
+        restoreBeforeUnlinkedCorrection(seed, BOB.withAmount(2));
+
+        pay(declareCorrection("v2", "january"), BOB.withAmount(2), ANN);
+
+        assertThat(tryPay(declareCorrection("v3", "january"), BOB).isAdmitted()).isFalse();
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    /** Loses a cancelled run without payouts and its paid {@code correction}, and repeats only the run and its cancellation. */
+    private void restoreBeforeUnlinkedCorrection(long seed, Wage correction) {
         startPayroll(seed);
         cluster.runFor(3_000);
         List<ShardBackup> backups = cluster.getShards().stream()
@@ -189,8 +243,8 @@ class PayFileRecoveryTest extends PayFileScenario {
                 .toList();
         admit(declareRun("january"), BOB, ANN);
         cancelRun("january");
-        pay(declareCorrection("v2", "january"), BOB.withAmount(2));
-        assertPaymentCount(1, BOB);
+        pay(declareCorrection("v2", "january"), correction);
+        assertPaymentCount(1, correction);
 
         restoreCluster(backups);
         advanceClocks(10 * DAY_MS);
@@ -198,10 +252,6 @@ class PayFileRecoveryTest extends PayFileScenario {
         pay(declareRun("january"), BOB, ANN);
         cancelRun("january");
         setOutboxesPaused(false);
-
-        assertFindings(tryPay(declareCorrection("v3", "january"), BOB, ANN), Kind.CANCELLED_RUN);
-        pay(declareCorrection("v3", "january"), ANN);
-        assertPaymentCount(1, ANN, BOB);
     }
 
     @SeededTest

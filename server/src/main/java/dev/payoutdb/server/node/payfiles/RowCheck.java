@@ -149,9 +149,24 @@ final class RowCheck {
                         "A correction that the cluster has no record of may have paid this wage.");
             }
         }
+        if (result.hasUnlinkedPayout() && getDeclaration().getCorrectsCount() > 0 && !hasFinding(Kind.TOO_LATE)) {
+            addFinding(
+                    Kind.CANCELLED_RUN,
+                    result.getUnlinkedPayout().getClaim(),
+                    "",
+                    "That payout was rebuilt from the bank's receipt, and may have paid this wage. Pay its file again under its own ID, which sends nothing.");
+        }
     }
 
     private void linkCorrection(Match found, WageReply.Result result) {
+        if (result.hasStoredReplaces()) {
+            // The row is a replay. Its original may have got or lost its payout since, so a new link could differ.
+            claim = claim.toBuilder()
+                    .setReplaces(result.getStoredReplaces())
+                    .setIsMatched(!result.getStoredReplaces().isEmpty())
+                    .build();
+            return;
+        }
         if (!result.getFound()) {
             if (!result.getIsRunCancelled()) {
                 addFinding(
@@ -169,14 +184,10 @@ final class RowCheck {
             return;
         }
         Wage last = result.getChainList().getLast();
-        Optional<WageClaim> own = result.getChainList().stream()
-                .map(Wage::getClaim)
-                .filter(member -> member.getIdempotencyKey().equals(row.getIdempotencyKey()))
-                .findFirst();
-        if (own.isEmpty() && !result.getRefusal().isEmpty()) {
+        if (!result.getRefusal().isEmpty()) {
             addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
         }
-        String replaces = own.map(WageClaim::getReplaces).orElse(last.getClaim().getIdempotencyKey());
+        String replaces = last.getClaim().getIdempotencyKey();
         claim = claim.toBuilder().setReplaces(replaces).setIsMatched(true).build();
     }
 

@@ -21,6 +21,7 @@ import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.core.proto.WageReply.Wage;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardOperation;
@@ -30,7 +31,9 @@ import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the home shards' questions about this shard's payouts. */
 public final class WageServer {
@@ -110,6 +113,13 @@ public final class WageServer {
             return result.setFound(state.getManifests().containsKey(lookup.getPayRunId(), lookup.getIdempotencyKey()));
         }
         StoredPayoutOrBuilder payout = state.findPayoutView(lookup.getIdempotencyKey());
+        if (lookup.getSubject() == Subject.CHAIN) {
+            findUnlinkedPayout(lookup.getAccountId(), payout).ifPresent(result::setUnlinkedPayout);
+            Optional.ofNullable(state.findPayoutView(lookup.getReplacementKey()))
+                    .map(StoredPayoutOrBuilder::getEvidence)
+                    .filter(stored -> stored.getAccountId().equals(lookup.getAccountId()))
+                    .ifPresent(stored -> result.setStoredReplaces(stored.getReplaces()));
+        }
         StoredPayRun run = lookup.getSubject() == Subject.CHAIN && payout == null
                 ? state.getPayRuns().findPayRun(lookup.getPayRunId())
                 : null;
@@ -129,6 +139,17 @@ public final class WageServer {
             }
         }
         return result;
+    }
+
+    private Optional<Wage> findUnlinkedPayout(String accountId, @Nullable StoredPayoutOrBuilder original) {
+        return DetachedReplacements.streamUnlinkedPayouts(state, accountId)
+                .filter(other -> original == null || !getLastKey(other).equals(getLastKey(original)))
+                .findFirst()
+                .map(WageServer::createWage);
+    }
+
+    private String getLastKey(StoredPayoutOrBuilder payout) {
+        return ReplacementRules.getLastOfChain(state, payout).getEvidence().getIdempotencyKey();
     }
 
     private List<IndexEntry> listEntries(WageQuery.PayoutScan scan) {

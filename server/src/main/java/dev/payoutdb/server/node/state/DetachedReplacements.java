@@ -6,12 +6,14 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.payout.PayoutRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the replacements that a forced failover or a restore rebuilt from a receipt without the payout that they replace. That
@@ -62,22 +64,35 @@ public final class DetachedReplacements {
                 || (payout.hasResolvedBy() && payout.getBatchPosition() == 0);
     }
 
+    /** Returns the account's rebuilt payouts that nobody has submitted again, and that no link ties to a stored payout. */
+    public static Stream<StoredPayoutOrBuilder> streamUnlinkedPayouts(ShardState state, String accountId) {
+        return listRebuiltPayouts(state, accountId).stream()
+                .filter(payout -> PayoutRules.isKnownOnlyFromReceipt(payout)
+                        && state.findReplacedPayout(payout.getEvidence()) == null);
+    }
+
     private static List<StoredPayoutOrBuilder> listForAccount(ShardState state, String accountId) {
+        return listRebuiltPayouts(state, accountId).stream()
+                .filter(payout -> hasMissingLink(state, payout.getEvidence()))
+                .toList();
+    }
+
+    private static List<StoredPayoutOrBuilder> listRebuiltPayouts(ShardState state, String accountId) {
         OptionalLong firstLossPosition = state.getLedgers().getAll().stream()
                 .filter(Ledger::isForced)
                 .mapToLong(Ledger::getEndPosition)
                 .min();
         StoredAccount account = firstLossPosition.isEmpty() ? null : state.findAccount(accountId);
-        List<StoredPayoutOrBuilder> detached = new ArrayList<>();
+        List<StoredPayoutOrBuilder> rebuilt = new ArrayList<>();
         String key = account == null ? "" : account.getNewestKey();
         while (!key.isEmpty()) {
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
-            if (payout.getEvidence().getForcedLedgerEpoch() != 0 && hasMissingLink(state, payout.getEvidence())) {
-                detached.add(payout);
+            if (payout.getEvidence().getForcedLedgerEpoch() != 0) {
+                rebuilt.add(payout);
             }
             key = payout.getCommitPosition() > firstLossPosition.orElseThrow() ? payout.getPreviousKey() : "";
         }
-        return detached;
+        return rebuilt;
     }
 
     private static boolean hasMissingLink(ShardState state, PayoutEvidence replacement) {

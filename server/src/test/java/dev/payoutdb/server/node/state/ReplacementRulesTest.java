@@ -7,7 +7,6 @@ import static dev.payoutdb.server.node.state.TestRecords.applyReceipt;
 import static dev.payoutdb.server.node.state.TestRecords.applyRecord;
 import static dev.payoutdb.server.node.state.TestRecords.loseAndResolve;
 import static dev.payoutdb.server.node.state.TestRecords.setRulesVersion;
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
@@ -52,7 +51,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** "original" is in the pay run "run", and an operator has resolved it as cancelled. */
 class ReplacementRulesTest {
@@ -349,15 +347,47 @@ class ReplacementRulesTest {
         assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
     }
 
+    /** Its fields equal those of a row that the sweep has stopped, and that the corrected file has paid. */
     @Test
-    @ExpectedToFail(value = "Its row equals one that the sweep has stopped", withExceptions = AssertionError.class)
-    void owesAWageThatRelease040CalledTooLateAndThenCancelled() {
-        runSetUp(() -> {
-            applyOutcome(state, cancelBatchedReissueInRelease040(), Disposition.ABANDONED);
-            upgradeRules();
-        });
+    void opensAConflictForARowThatRelease040CalledTooLateAndThenCancelled() {
+        startSignedOffEpoch(3);
+        long batchPosition = cancelBatchedReissueInRelease040();
+        applyOutcome(state, batchPosition, Disposition.ABANDONED);
+        applyRecord(
+                state,
+                LogRecord.newBuilder()
+                        .setPayout(state.getPayout("original").getEvidence().toBuilder()
+                                .setIdempotencyKey("later")));
 
-        assertThat(state.getPayout(REISSUE_KEY)).matches(PayoutOutcomes::isOwed);
+        upgradeRules();
+
+        assertThat(state.getPayout(REISSUE_KEY).getConflictOpen()).isTrue();
+        assertThat(state.getPayRuns().findPayRun("run").getConflictCount()).isOne();
+        assertThat(state.getPayout("later").getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(state.getPayout(REISSUE_KEY)).matches(payout -> !PayoutOutcomes.isOwed(payout));
+        assertThat(ReplacementRules.findRefusal(state, state.getPayout(REISSUE_KEY), "replacement"))
+                .isEmpty();
+
+        applyAction(OperatorAction.newBuilder()
+                .setSettleConflict(ConflictSettlement.newBuilder()
+                        .setIdempotencyKey(REISSUE_KEY)
+                        .setExpectedVersion(state.getPayout(REISSUE_KEY).getVersion())));
+        upgradeRules();
+
+        assertThat(state.getPayout(REISSUE_KEY).getConflictOpen()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void opensAConflictForASweptRowOnlyAfterRelease040(int rulesVersion) {
+        startSignedOffEpoch(rulesVersion);
+        applyReissueInRun();
+        cancelRun(REISSUE_KEY);
+
+        upgradeRules();
+
+        assertThat(state.getPayout(REISSUE_KEY).getState()).isEqualTo(PayoutState.CANCELLED);
+        assertThat(state.getPayout(REISSUE_KEY).getConflictOpen()).isEqualTo(rulesVersion == 3);
     }
 
     /** Returns the position of the batch, which stays open. */
@@ -649,6 +679,22 @@ class ReplacementRulesTest {
                         .setLedgerUpdate(LedgerUpdate.newBuilder()
                                 .setStep(LedgerUpdate.Step.PROMOTED)
                                 .setLedgerEpoch(state.getApplied().getEpoch())));
+    }
+
+    private void startSignedOffEpoch(int rulesVersion) {
+        setRulesVersion(state, rulesVersion);
+        startEpoch(rulesVersion);
+        for (LedgerUpdate.Step step :
+                List.of(LedgerUpdate.Step.PROMOTED, LedgerUpdate.Step.RECONCILED, LedgerUpdate.Step.SIGNED_OFF)) {
+            applyRecord(
+                    state,
+                    LogRecord.newBuilder()
+                            .setLedgerUpdate(LedgerUpdate.newBuilder()
+                                    .setStep(step)
+                                    .setLedgerEpoch(state.getApplied().getEpoch())));
+        }
+        assertThat(state.ledgers.find(state.getApplied().getEpoch()).getSignOffBlockers())
+                .isEmpty();
     }
 
     private void startForcedEpoch() {

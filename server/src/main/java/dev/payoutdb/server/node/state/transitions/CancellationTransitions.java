@@ -1,25 +1,33 @@
 package dev.payoutdb.server.node.state.transitions;
 
 import dev.payoutdb.core.lifecycle.PayoutEvent;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayRunSweep;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.RequestRules;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
 import dev.payoutdb.server.node.state.rows.ShardRows;
+import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.List;
 
 /**
  * Applies the records that withdraw payouts. Whether a payout is still unsent is decided here, in log order, so either
  * its cancellation or its batch takes effect.
  */
 final class CancellationTransitions {
+    private static final int SCAN_LIMIT = 1_000;
+
     private final ShardState state;
     private final ShardRows rows;
     private final PayoutUpdater updater;
@@ -58,6 +66,39 @@ final class CancellationTransitions {
                 && (!PayoutRules.isProvenUnsent(payout) || state.isCancellable(payout))) {
             updater.applyEvent(payout, new PayoutEvent.PayRunCancelled(requester, followsWriteOff), stamp);
         }
+    }
+
+    /**
+     * The rules before version 4 reported a member of an open batch as too late, and stopped it if the batch was unsent. Its row then
+     * equals one that was reported as stopped. Only the corrected file shows whether its wage is paid, so an operator must review it.
+     */
+    void openConflictsOfEarlierStops(RecordStamp stamp) {
+        if (state.getLedgers().getAll().stream().noneMatch(Ledger::isOfEarlierRules)) {
+            return;
+        }
+        for (List<IndexEntry> page = scanCancelled(0);
+                !page.isEmpty();
+                page = scanCancelled(page.getLast().position())) {
+            page.stream()
+                    .map(entry -> state.getPayoutView(entry.idempotencyKey()))
+                    .filter(this::mayHaveBeenReportedAsTooLate)
+                    .forEach(payout -> updater.update(payout, stamp, row -> row.setConflictOpen(true)));
+        }
+    }
+
+    private List<IndexEntry> scanCancelled(long afterPosition) {
+        return state.getHistoryIndexes().scanState(PayoutState.CANCELLED, afterPosition, SCAN_LIMIT);
+    }
+
+    /** A payout that followed the cancellation was never in a batch. */
+    private boolean mayHaveBeenReportedAsTooLate(StoredPayoutOrBuilder payout) {
+        PayoutLifecycle lifecycle = PayoutLifecycle.from(payout);
+        StoredPayRun run = state.getPayRuns().findPayRun(payout.getEvidence().getPayRunId());
+        return run != null
+                && payout.getCommitPosition() < run.getCancellationPosition()
+                && Ledger.isOfEarlierRules(state.getLedgers().find(payout.getVersionEpoch()))
+                && lifecycle.isCancelledUnsent()
+                && lifecycle.isStoppedByPayRun();
     }
 
     /** Puts payouts into their pay run, whose cancellation then covers and counts them. */

@@ -209,6 +209,7 @@ public final class RecordApplier {
             rows.getHeader().setLegacyRowsRepaired(true);
             legacy.repairRows(stamp);
             replacements.reopenSettledChains(stamp);
+            cancellations.openConflictsOfEarlierStops(stamp);
         }
     }
 

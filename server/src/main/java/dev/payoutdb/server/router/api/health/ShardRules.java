@@ -206,7 +206,7 @@ final class ShardRules {
                         shard,
                         "receipt_conflict",
                         message,
-                        "Ask the bank about each of payoutdb conflict list, and record its answer with payoutdb conflict settle."));
+                        "Ask the bank about each of payoutdb conflict list, and record its answer with payoutdb conflict settle. For a cancelled payout without any receipt, check instead that the corrected file has paid its wage."));
     }
 
     private void addProblem(ShardView shard, String code, String message, String remedy) {

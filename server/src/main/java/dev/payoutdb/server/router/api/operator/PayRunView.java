@@ -47,11 +47,10 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         return shards.replies().values().stream().anyMatch(PayRunReply::getMayLackManifest);
     }
 
-    /** A run that may have had rows in an unknown range may own any rebuilt payout that nobody has submitted again, unless its origin tells. */
+    /** A wholly lost run looks like a new one. So any run may own a rebuilt payout that has no origin tag, until it is submitted again. */
     private boolean mayOwnUnclaimedPayouts() {
         return shards.replies().values().stream()
-                .anyMatch(reply ->
-                        reply.getHasOwnUnclaimedPayouts() || (reply.getHasUnclaimedPayouts() && mayHaveLostRows()));
+                .anyMatch(reply -> reply.getHasOwnUnclaimedPayouts() || reply.getHasUnclaimedPayouts());
     }
 
     private boolean mayHaveLostRows() {
