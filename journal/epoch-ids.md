@@ -104,4 +104,3 @@ A running node that continues old disks used to start a restore, and archive its
 - A primary that has outlived a rollback is still accepted by a witness that has no record from after it, or if its monotonic clock was stopped, or if its history has a later forced epoch.
 - A token of an earlier release has no ID, and can pass on a reused number.
 - An operator who waives the witnesses to force a failover to a fork revives payouts whose claims other shards may lack, until their receipts restore those claims.
-- A witness's directory of release 0.3.0 has no trace of its cluster once its first epoch start is trimmed. A node's has one, in its first ledger, and nodes now compare that.

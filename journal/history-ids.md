@@ -44,3 +44,21 @@ could reach, and stopped the shard. A self-check by dialing its own address pass
 Dialing back before every new process's first message would exclude a node from any witness whose file has a typo. The
 chosen rule acts only on a conflict: connections carry a random instance ID, and the instance that answers a dial wins. A node
 also takes no epoch until it has been dialed. With a clone running, 4 of 4 writes then succeeded.
+
+## A witness's directory of release 0.3.0
+
+Such a directory has no ID, so it matched every cluster that began with 0.3.0. Its records then passed as the shard's own wherever epoch and position agreed. A node can be compared by its first
+ledger, but a witness trims its first epoch start. I first took that for the lack of any trace. There are two.
+
+| When it arrives | Trace | Rule |
+|---|---|---|
+| After the upgrade | The first ID follows a seal of all three witnesses, so each of the cluster's own has since been written by a later release. | Data that no later release has sealed is incompatible with every ID. |
+| Before the upgrade's first epoch | Each chunk has the time at which its primary created it, and copies keep that. | The witness reports the time of the oldest chunk that the asking node has too, and the node compares it. |
+
+In both cases the witness counts as absent, keeps its files, and `status` names it. The first rule also refuses the cluster's own copy from before the upgrade, which is worth no more than an empty disk.
+Emptying the witness automatically was rejected, because the directory may be another cluster's only copy. Its salvage is still read, because a forced failover can exclude a witness from the upgrade.
+
+A node names a witness only while two others do not contradict it. Otherwise a foreign node would advise emptying all three.
+
+The comparison needs a position that both logs have. A log that ends before the nodes' bases is replaced unread, and one that begins after
+their ends continues no node, so no candidate copies it.

@@ -47,3 +47,18 @@ These arguments cover the worst case. A full witness that has no body at all cou
 
 The new test of the forced case found a crash. A witness computed its disk's size as the journal's size plus the free space. While a burst of appends was queued, both counted those bytes, so it accepted
 more than fitted, stopped, and could not open its journal again. The free space now excludes what is queued.
+
+## A second model's check of these arguments
+
+**The restarted witness's wait is necessary.** Execution B loses the data of one witness, one coordinator and one region's nodes, which the assumptions all permit, and every process that answers is in the same state as in A.
+
+**The forced failover's wait mostly was not.** "No record is known to be committed" was a choice of the candidate, which ignored the witnesses' commit positions when it was forced. But a record that a witness knows as committed, and that
+the selected log contains, is as safe to apply as in the standby's catch-up, which may already have applied it. And the trimming rule leaves a copy on the candidate and a second one elsewhere, so the full witness never has the only one.
+Both special cases for forced epochs are deleted. With the full witness restarted and east destroyed, the forced failover now completes on a disk that is smaller than the gap.
+
+Two waits remain, and the guarantees state them as limits:
+
+- **No process knows the commit position,** because the witness with the longer log has restarted too. Those records may be an uncommitted tail, and every later candidate takes a witness's base for committed. Storing the position
+  at the witnesses would shorten this wait, but a witness that returns with an abandoned history would then present that as committed.
+- **The new primary lacks a body.** The argument holds whenever the full witness has bodies. If it has none, the wait follows from another rule: a node applies no evidence without bodies before the epoch start, and a witness that trimmed beyond every
+  node's commit position would leave a restarted candidate unable to continue the log. That case is not proven necessary for every protocol.

@@ -1,5 +1,6 @@
 package dev.payoutdb.cli;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -87,6 +88,34 @@ class SalvageIT extends AbstractCommandTest {
         assertThat(statistics.required("duplicate_count").asLong()).isZero();
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(runCommand("status").output()).doesNotContain("salvage"));
+    }
+
+    @Test
+    void listsThePayoutsOfANodeWithADamagedStateAsLatestAfterAFailback() throws Exception {
+        startCluster(createOptions().setWitnessLayout(WitnessLayout.ONE_REGION), "west");
+        loseUnsentPayouts();
+        cluster.destroy("node-0-2", "node-0-3", "witness-0-east-0", "witness-0-east-1", "witness-0-east-2");
+        try (Stream<Path> paths = Files.walk(cluster.getDirectory())) {
+            Files.write(
+                    paths.filter(path ->
+                                    path.endsWith("CURRENT") && path.toString().contains("node-0-0"))
+                            .collect(onlyElement()),
+                    new byte[16]);
+        }
+        forceFailover();
+
+        cluster.start("east");
+
+        await().atMost(SALVAGE_TIMEOUT).until(() -> !getSalvage().sources().isEmpty());
+        assertThat(getSalvage().sources()).containsExactly("node-0-0");
+        assertThat(getSalvage().missingCount()).isEqualTo(PAYOUT_COUNT);
+        runCommand(0, "outbox", "resume", "--all", "--reason=Orders repeated");
+        await().atMost(SALVAGE_TIMEOUT)
+                .untilAsserted(() -> runCommand(0, "switchover", "--all", "--to-site=east", "--reason=Failback"));
+        assertThat(runCommand(0, "ledger", "show", "latest").output()).doesNotContain("s0-e2");
+        assertThat(runCommand(0, "ledger", "salvage", "list", "latest").output())
+                .containsPattern("wage-0 .*needs_review")
+                .containsPattern("wage-1 .*payable");
     }
 
     private List<PayoutRequest> loseUnsentPayouts() {

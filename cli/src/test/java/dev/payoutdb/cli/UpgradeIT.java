@@ -15,8 +15,11 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +108,39 @@ class UpgradeIT extends AbstractCommandTest {
         try (Stream<Path> paths = Files.walk(clusterDirectory.resolve("data"), 2)) {
             assertThat(paths).noneMatch(path -> path.getFileName().toString().startsWith("corrupt-"));
         }
+    }
+
+    @Test
+    void namesAWitnessThatHasTheJournalOfAnotherClusterAtTheUpgrade() throws IOException {
+        Path clusterDirectory = directory.resolve("cluster");
+        extractArchive("0.3.0", clusterDirectory);
+        expected = JsonFiles.MAPPER.readTree(
+                clusterDirectory.resolve("expectations.json").toFile());
+        String witness = "witness-0-central";
+        String journal = "data/%s/store/log/journal-000000000001.log".formatted(witness);
+        Files.delete(clusterDirectory.resolve(journal).resolveSibling("journal-000000000002.log"));
+        try (FileSystem archive =
+                FileSystems.newFileSystem(Path.of("../testbed/src/test/resources/compatibility/0.3.0.zip"))) {
+            Files.copy(
+                    archive.getPath(journal), clusterDirectory.resolve(journal), StandardCopyOption.REPLACE_EXISTING);
+        }
+        ClusterOptions options = createOptions().setShardCount(3);
+        // The start returns only once every shard serves, which the witness prevents.
+        options.setProgressListener(message -> {
+            if (message.startsWith("Waiting until every shard serves")) {
+                cluster = LocalCluster.attach(clusterDirectory);
+                await().atMost(TIMEOUT)
+                        .untilAsserted(() -> assertThat(runCommand("status").output())
+                                .containsPattern(witness + ".*Its data has history 0.3.0/other"));
+                cluster.destroy(witness);
+                cluster.start(witness);
+            }
+        });
+
+        startCluster(options, LocalCluster.WEST);
+
+        api = cluster.createOperatorApi(LocalCluster.WEST);
+        assertStoredDataIsServed();
     }
 
     private void assertStoredDataIsServed() {

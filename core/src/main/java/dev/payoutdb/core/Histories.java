@@ -1,5 +1,6 @@
 package dev.payoutdb.core;
 
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.History;
 
 /** The rules of {@link History} IDs. See journal/history-ids.md. */
@@ -11,7 +12,15 @@ public final class Histories {
     public static final History UNIDENTIFIED =
             History.newBuilder().setParentId(1).build();
 
+    /** The history of a witness with data of format version 1, until it accepts a seal or an append. */
+    public static final History BEFORE_UPGRADE =
+            UNIDENTIFIED.toBuilder().setPredatesUpgrade(true).build();
+
     private Histories() {}
+
+    public static History markUpgraded(History history) {
+        return history.equals(BEFORE_UPGRADE) ? UNIDENTIFIED : history;
+    }
 
     public static boolean isEmpty(History history) {
         return history.getId() == 0 && history.getParentId() == 0;
@@ -29,7 +38,20 @@ public final class Histories {
         if (first.getId() != 0 && second.getId() != 0) {
             return first.getId() == second.getId();
         }
+        if (first.getId() != 0 ? second.getPredatesUpgrade() : second.getId() != 0 && first.getPredatesUpgrade()) {
+            return false;
+        }
         return isEmpty(first) || isEmpty(second) || first.getParentId() == second.getParentId();
+    }
+
+    /**
+     * Returns whether a store of {@code own} may process {@code envelope}. A witness that a forced failover has excluded from the
+     * upgrade may have lost payouts, and its salvage only lists them for an operator.
+     */
+    public static boolean admitsMessage(History own, Envelope envelope) {
+        return envelope.hasSalvageRead() || envelope.hasSalvagePage()
+                ? areCompatible(markUpgraded(own), markUpgraded(envelope.getHistory()))
+                : areCompatible(own, envelope.getHistory());
     }
 
     public static String formatId(History history) {
@@ -39,6 +61,8 @@ public final class Histories {
         if (isEmpty(history)) {
             return "none";
         }
-        return history.equals(UNIDENTIFIED) ? "unidentified" : "backup-of-%016x".formatted(history.getParentId());
+        return markUpgraded(history).equals(UNIDENTIFIED)
+                ? "unidentified"
+                : "backup-of-%016x".formatted(history.getParentId());
     }
 }

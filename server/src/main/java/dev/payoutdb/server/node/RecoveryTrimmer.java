@@ -67,7 +67,11 @@ final class RecoveryTrimmer {
         boolean isForced = EpochStarts.skipsSealQuorum(leadership.epochStart());
         boolean lacksBodies = limitToStoredBodies(endPosition) < endPosition
                 || log.findEndOfWholeChunks(context.getState().getApplied().getPosition(), endPosition) < endPosition;
-        if (!fullWitnesses.isEmpty() && (isForced || lacksBodies)) {
+        boolean lacksCommits = quorum.getLinks().stream()
+                .filter(quorum::awaitsDiskSpace)
+                .anyMatch(link ->
+                        Math.min(link.getMatchedPosition(), computeTrimPosition(link)) >= log.getCommittedPosition());
+        if (!fullWitnesses.isEmpty() && (lacksCommits || lacksBodies)) {
             String names = String.join(" and ", fullWitnesses);
             sink.add(
                     "failover_awaits_witness_space",
@@ -76,19 +80,17 @@ final class RecoveryTrimmer {
                     "Its failover needs %s, whose disk is full. No record there may be discarded, because %s."
                             .formatted(
                                     names,
-                                    isForced
-                                            ? "a later forced failover may still select it"
-                                            : "it may have the last copy of a destination"),
+                                    lacksBodies
+                                            ? "it may have the last copy of a destination"
+                                            : "none of them is known to be committed"),
                     "Enlarge the disk of %s, or start the group's stopped witness%s. Declaring a site lost does not help."
                             .formatted(names, isForced ? ", or force the failover to a group with free space" : ""));
         }
     }
 
-    /** Until a forced epoch start is committed, a later candidate may still select another history. */
     private boolean isEnabled() {
         return !filledWitnesses.isEmpty()
                 && quorum.isEpochStartDurable()
-                && !EpochStarts.skipsSealQuorum(leadership.epochStart())
                 && !context.getLog().hasDamage();
     }
 

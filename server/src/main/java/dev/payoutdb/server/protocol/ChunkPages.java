@@ -57,4 +57,13 @@ public final class ChunkPages {
                 .setLast(exhausted)
                 .build();
     }
+
+    /** Returns the timestamp of the chunk that holds {@code position}, or 0 if {@code log} cannot read it. */
+    public static long readTimestampMs(ShardLog log, long position) {
+        if (position <= log.getBase().getPosition() || position > log.getEnd().getPosition()) {
+            return 0;
+        }
+        List<LogChunk> chunks = log.read(position - 1, position, 1);
+        return chunks.isEmpty() ? 0 : chunks.getFirst().getTimestampMs();
+    }
 }

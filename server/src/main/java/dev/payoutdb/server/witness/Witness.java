@@ -259,7 +259,7 @@ public final class Witness {
 
     /** A write without a history is from a new cluster's first candidate, whose history is not known to be {@code own}. */
     private static boolean mayBeOfOtherHistory(History own, Envelope envelope) {
-        return !Histories.areCompatible(own, envelope.getHistory())
+        return !Histories.admitsMessage(own, envelope)
                 || (isWrite(envelope) && Histories.isEmpty(envelope.getHistory()) && !Histories.isEmpty(own));
     }
 
@@ -328,7 +328,11 @@ public final class Witness {
                                     .setHeartbeats(heartbeats.computeStatistics(query.getShard())))));
         } else {
             WitnessStatus status = query.getWitnessQuery().getLogOnly() ? shard.getLogStatus() : shard.getStatus();
-            messenger.send(peer, Protos.createReply(query).setWitnessStatus(status));
+            messenger.send(
+                    peer,
+                    Protos.createReply(query)
+                            .setWitnessStatus(shard.addSample(
+                                    status, query.getWitnessQuery().getSampleAfterPosition())));
         }
     }
 

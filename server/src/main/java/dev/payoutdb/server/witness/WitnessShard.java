@@ -76,7 +76,7 @@ final class WitnessShard {
         if (!storage.getMetadata().hasHistory() && hasReceivedRecords()) {
             // Records without a promise show lost metadata, and not format version 1.
             storage.saveMetadata(storage.getMetadata().toBuilder()
-                    .setHistory(getPromise().getEpoch() > 0 ? Histories.UNIDENTIFIED : Histories.EMPTY));
+                    .setHistory(getPromise().getEpoch() > 0 ? Histories.BEFORE_UPGRADE : Histories.EMPTY));
         }
     }
 
@@ -253,6 +253,19 @@ final class WitnessShard {
                 .build();
     }
 
+    /** Adds the oldest record after {@code afterPosition} to {@code status}, if nothing else identifies this witness's cluster. */
+    WitnessStatus addSample(WitnessStatus status, long afterPosition) {
+        ShardLog log = getActiveLog();
+        long position = Math.max(afterPosition, log.getBase().getPosition()) + 1;
+        if (!getHistory().getPredatesUpgrade() || position > log.getEnd().getPosition()) {
+            return status;
+        }
+        return status.toBuilder()
+                .setSample(log.getPointAt(position))
+                .setSampleTimestampMs(ChunkPages.readTimestampMs(log, position))
+                .build();
+    }
+
     void receiveSeal(Seal seal, Consumer<WitnessStatus> reply) {
         if (acceptGrant(seal.getGrant())) {
             liveness.recordSeal(seal.getProgress());
@@ -267,6 +280,9 @@ final class WitnessShard {
             LOG.info("Sealed shard={} for epoch={} of node={}", shard, grant.getEpoch(), grant.getNode());
             liveness.recordNewPromise(getPromise().getEpoch());
             storage.saveMetadata(storage.getMetadata().toBuilder().setPromise(grant));
+        }
+        if (getHistory().getPredatesUpgrade()) {
+            storage.saveMetadata(storage.getMetadata().toBuilder().setHistory(Histories.UNIDENTIFIED));
         }
         recordIncarnation();
         return grant.equals(getPromise());
@@ -458,6 +474,9 @@ final class WitnessShard {
     }
 
     SalvagePage.Builder readSalvage(SalvageRead read, boolean isInUse) {
-        return storage.readSalvage(read, isInUse, Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)));
+        return storage.readSalvage(
+                read,
+                isInUse && !getHistory().getPredatesUpgrade(),
+                Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)));
     }
 }

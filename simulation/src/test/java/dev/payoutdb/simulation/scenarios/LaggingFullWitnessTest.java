@@ -98,14 +98,35 @@ class LaggingFullWitnessTest extends Scenario {
         awaitPromotionAfter(getWitness(Site.EAST)::start);
     }
 
-    @Test
-    void namesTheWayOutOfAForcedFailoverAndCompletesItOnceTheDiskGrows() {
-        startWithOneSmallDisk(2);
+    @SeededTest
+    void completesAForcedFailoverByTrimmingWhatTheOtherWitnessKnowsAsCommitted(long seed) {
+        List<String> keys = forceFailoverAfterRestartOf(seed, Site.CENTRAL);
+
+        runUntil("the forced epoch starts", () -> getModel().getEpoch() > 1);
+
+        assertThat(getNewestLedger().isForced()).isTrue();
+        assertThat(getNewestLedger().getKeys()).containsAll(keys);
+        cluster.runFor(OBSERVATION_MS);
+        operator.confirmFence(0, getModel().getEpoch());
+    }
+
+    /** A restarted witness forgets its commit position, and leaves no seal quorum. */
+    private List<String> forceFailoverAfterRestartOf(long seed, Site witnessSite) {
+        startWithOneSmallDisk(seed);
         PacketFilter stall = stallReplication();
         List<String> keys = overfillCentralWitness();
         cluster.getMachines(Site.EAST).forEach(Machine::destroy);
+        restart(getWitness(witnessSite));
         stall.remove();
+        operator.declareSite(Site.EAST, true);
+        cluster.runFor(OBSERVATION_MS);
         operator.forceFailover(standby, "");
+        return keys;
+    }
+
+    @Test
+    void namesTheWayOutOfAForcedFailoverAndCompletesItOnceTheDiskGrows() {
+        List<String> keys = forceFailoverAfterRestartOf(2, Site.WEST);
         cluster.runFor(TIMEOUT_MS);
 
         assertThat(getModel().getEpoch()).isEqualTo(1);

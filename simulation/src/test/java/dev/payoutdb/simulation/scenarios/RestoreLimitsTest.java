@@ -29,6 +29,7 @@ import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SimulatedEnsemble;
 import dev.payoutdb.simulation.faults.Rehearsal;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Site;
@@ -259,25 +260,23 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Data without an ID matches every upgraded history", withExceptions = AssertionError.class)
     void reportsAWitnessWithAnotherClustersDirectoryOfFormatVersion1() throws IOException {
-        runSetUp(() -> {
-            start(SEED);
-            cluster.runFor(3_000);
-        });
-        ShardBackup backup = removeHistoryId(ShardBackup.create(westReplica));
-        runSetUp(() -> {
-            restoreBackup(backup);
-            Machine witness = getWitness(Site.WEST);
-            witness.installForeignDisk(new Rehearsal(SEED, cluster).copyDisk(witness.getName()));
-            removeHistoryId(witness);
-            // At an acknowledged append, the monitor would end the run before the assertion.
-            network.dropPackets(matchTo(witness, MessageCase.WITNESS_APPEND));
-            witness.start();
-            cluster.runFor(OBSERVATION_MS);
-        });
+        start(SEED);
+        cluster.runFor(3_000);
+        restoreBackup(removeHistoryId(ShardBackup.create(westReplica)));
+        Machine witness = getWitness(Site.WEST);
+        witness.installForeignDisk(new Rehearsal(SEED, cluster).copyDisk(witness.getName()));
+        removeHistoryId(witness);
+        List<Packet> replies = recordPackets(matchFrom(witness, MessageCase.WITNESS_APPEND_REPLY));
 
-        assertThat(cluster.getPrimary(0).listConditionCodes()).contains("foreign_history");
+        witness.start();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(replies).isEmpty();
+        assertThat(cluster.getPrimary(0).listConditions())
+                .filteredOn(condition -> condition.getCode().equals("foreign_history"))
+                .singleElement()
+                .matches(condition -> condition.getSubject().equals(witness.getName()));
     }
 
     @Test

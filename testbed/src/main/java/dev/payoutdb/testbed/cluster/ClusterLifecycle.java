@@ -54,9 +54,9 @@ final class ClusterLifecycle {
     void start(ClusterOptions options) {
         try {
             // Under the lock, so that a concurrent start of the same directory finds the processes and is refused.
-            ClusterFile file = directory.callLocked(() -> startProcesses(options));
+            directory.callLocked(() -> startProcesses(options));
             options.progressListener.accept("Waiting until every shard serves from east");
-            new ClusterReadiness(file, true).awaitReady(options.progressListener);
+            new ClusterReadiness(directory.readClusterFile(), true).awaitReady(options.progressListener);
         } catch (RuntimeException exception) {
             if (watchdog != null) {
                 supervisor.abort();

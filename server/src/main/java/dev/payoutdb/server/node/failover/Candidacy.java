@@ -337,9 +337,7 @@ public final class Candidacy {
             failCandidacy("the selected evidence already has this epoch");
             return;
         }
-        // A forced failover may abandon records that a witness knows as committed.
-        long committedPosition =
-                isForced() ? 0 : CopyPlan.findCommittedPosition(selected, sealed.values(), inputs.oldForcedEpoch());
+        long committedPosition = CopyPlan.findCommittedPosition(selected, sealed.values(), inputs.oldForcedEpoch());
         gapCopy.copyTail(
                 new CopyPlan(selected, committedPosition, sources),
                 () -> appendEpochStart(selected),

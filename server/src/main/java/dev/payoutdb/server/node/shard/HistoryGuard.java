@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.NodeMetadata;
+import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
@@ -15,6 +16,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.protocol.ChunkPages;
 import dev.payoutdb.server.protocol.DamageConditions;
 import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.storage.log.ShardLog;
@@ -52,6 +54,9 @@ public final class HistoryGuard implements Network, StateListener {
 
         /** From the last report or fetch of a node, or 0. */
         int originFingerprint;
+
+        /** Whether this witness's last sample differs from this node's chunk of the same epoch and position. */
+        boolean hasOtherChunk;
 
         Peer(boolean isWitness) {
             this.isWitness = isWitness;
@@ -152,6 +157,14 @@ public final class HistoryGuard implements Network, StateListener {
                 && peer.originFingerprint != ownFingerprint;
     }
 
+    /** A witness may have trimmed its first epoch start, so its data of format version 1 is compared by the oldest common chunk. */
+    private boolean showsOtherChunk(WitnessStatus status) {
+        long timestampMs = log.contains(status.getSample())
+                ? ChunkPages.readTimestampMs(log, status.getSample().getPosition())
+                : 0;
+        return timestampMs != 0 && timestampMs != status.getSampleTimestampMs();
+    }
+
     /** Returns whether this node has data of format version 1, and at least half of the nodes that it has heard have another cluster's. */
     public boolean isOriginDisputed() {
         long otherCount = peers.values().stream().filter(this::hasOtherOrigin).count();
@@ -185,7 +198,7 @@ public final class HistoryGuard implements Network, StateListener {
     private Optional<History> findMostCommonHistory(boolean amongWitnesses) {
         List<History> histories = peers.values().stream()
                 .filter(peer -> peer.isWitness == amongWitnesses && !Histories.isEmpty(peer.history))
-                .map(peer -> peer.history)
+                .map(peer -> Histories.markUpgraded(peer.history))
                 .toList();
         return histories.stream().max(Comparator.comparingInt(history -> Collections.frequency(histories, history)));
     }
@@ -204,9 +217,12 @@ public final class HistoryGuard implements Network, StateListener {
         confirmed |= envelope.hasPrimaryAnnouncement();
         // Nodes learn whether this one is empty. A witness of another history must refuse an empty candidate too.
         History history = receiver.kind() == ProcessKind.NODE ? own : getExpectedHistory();
-        environment
-                .network()
-                .send(peer, envelope.toBuilder().setHistory(history).build());
+        Envelope.Builder message = envelope.toBuilder().setHistory(history);
+        if (envelope.hasWitnessQuery() && own.equals(Histories.UNIDENTIFIED)) {
+            message.getWitnessQueryBuilder()
+                    .setSampleAfterPosition(log.getBase().getPosition());
+        }
+        environment.network().send(peer, message.build());
     }
 
     /** Two witnesses confirm a history only together, and not one after the other has got another disk. */
@@ -247,7 +263,7 @@ public final class HistoryGuard implements Network, StateListener {
         if (envelope.hasPrimaryAnnouncement()) {
             announced = peer.history;
         }
-        if (!Histories.areCompatible(getExpectedHistory(), peer.history)) {
+        if (!Histories.admitsMessage(getExpectedHistory(), envelope)) {
             confirmed &= countIncompatibleWitnesses() < WITNESS_QUORUM;
             return false;
         }
@@ -257,7 +273,11 @@ public final class HistoryGuard implements Network, StateListener {
                     : envelope.getFollowerReport().getEpochHistory();
             peer.originFingerprint = epochs.getOriginFingerprint();
         }
-        if (hasOtherOrigin(peer)) {
+        if (envelope.getWitnessStatus().getSampleTimestampMs() != 0) {
+            peer.hasOtherChunk = showsOtherChunk(envelope.getWitnessStatus());
+        }
+        peer.hasOtherChunk &= peer.history.getPredatesUpgrade();
+        if (hasOtherOrigin(peer) || peer.hasOtherChunk) {
             return false;
         }
         if (!confirmed) {
@@ -310,7 +330,15 @@ public final class HistoryGuard implements Network, StateListener {
     private void reportConditions(Conditions.Sink sink) {
         boolean isForeign = !confirmed
                 && (countIncompatibleWitnesses() >= WITNESS_QUORUM || !Histories.areCompatible(own, announced));
+        long agreeingWitnessCount = peers.values().stream()
+                .filter(peer ->
+                        peer.isWitness && isRecent(peer) && !peer.hasOtherChunk && !Histories.isEmpty(peer.history))
+                .count();
         peers.forEach((name, peer) -> {
+            if (isRecent(peer) && peer.hasOtherChunk && agreeingWitnessCount >= WITNESS_QUORUM) {
+                DamageConditions.reportForeign(
+                        sink, name, "0.3.0/other", "shard " + shard, formatOrigin(state.getOriginFingerprint()));
+            }
             if (isRecent(peer) && hasOtherOrigin(peer) && !isOriginDisputed()) {
                 DamageConditions.reportForeign(
                         sink,
