@@ -85,6 +85,69 @@ One more seed then failed: before it was fenced, that primary had given its epoc
 A readmitted witness compares its committed position. One that has restarted has forgotten it, and compares its log's end. So it wrongly refuses a current primary if it has an uncommitted tail, has missed the seal,
 and a second witness is down. The shard then waits for that witness. No check of the simulation was changed.
 
+### Comparing histories was the wrong test
+
+That rule left three cases open, which we had only reasoned about. Each got a test, and each test failed on the old code in 3 of 3 seeds.
+
+| Case | Why the comparison missed it | What the test saw |
+|---|---|---|
+| The primary's clock was stopped | It saw no silence, and sent no history. | It overwrote the committed records. |
+| It had a forced epoch | A forced epoch may contradict a witness, so it was exempt. | The payouts since the rollback were gone. |
+| One witness had no record from after the rollback | That witness was an ancestor of both sides. | It accepted the grant, and the fork was never salvaged. |
+
+What the three have in common is not in the logs: the grant is older than the witness's process. A witness adopts the newest epoch when it starts. So a higher grant
+was either issued since, or lost in a rollback, and a rollback restarts every witness.
+
+| Option | Result |
+|---|---|
+| Send the history always | It fixes only the clock, and adds bytes to every append. |
+| Only a seal raises a promise | A witness that missed the seal would cost a second epoch. |
+| The witness asks the coordinators | It could not join while they are down. |
+| An append raises a promise only if its registered membership has the witness's process | Planned first. But a replaced witness learns from an accepted append that it must not be registered, and a registration also stores its grant at coordinators that lack it. |
+| **The primary names the witness process for which it has confirmed its grant** | Chosen. It knows the sealed and the registered processes, so an ordinary failover waits for nothing. Any other costs one round trip to two witnesses, or a read through the coordinators, as after a forced failover to spare witnesses. |
+
+The first version asked only for a grant above the promise. But a witness that returns with the lost disk already has that promise, and a second one adopts it when it restarts. So every witness process
+now needs the confirmation for each grant that it has not accepted itself.
+The test of that case also found an older fault: such a witness kept the lost history's commit position after its log was replaced.
+
+The history in appends and announcements is gone, and with it the false refusal by a witness with an uncommitted tail. The price: if all witnesses and coordinators are put back beside a running primary, that primary
+used to heal them. It now steps down, and an operator forces a failover to it, as to any node that is ahead of old witnesses.
+After the coordinators have lost their data, a running primary likewise needs two witnesses that have not restarted to readmit the third.
+
+Two tests held back exactly the messages that were expected, and were adapted. One now also hides the routers' queries from the current primary, which would otherwise depose the fork early. The other lets the confirmation pass.
+
+## A fork with a forced epoch
+
+A node ignored every witness that lacked its own last forced epoch, because a group that a forced failover has left contradicts the rightful nodes too. After a rollback no witness has that epoch, so the fork was never proven.
+Dropping the filter would let a deposed primary reload the rightful nodes once the coordinators have lost data. But a committed forced epoch is on two witnesses of some group. So the node now
+distrusts its own forced epoch once the coordinators and two witnesses of every group lack it. A candidate asks the same question before it trusts a group.
+
+## Routers that outlive the rollback
+
+A router never lowers its epoch, so it ignored the primary of the old disks.
+
+| Option | Result |
+|---|---|
+| The router lowers its epoch for a primary that proves a quorum | A primary that a forced failover has deposed can prove one too. The router's cache also relies on the order. |
+| A router's later epoch starts a restore, as a gateway's does | It works only while the seal's assumption is open, and a router may be cut off until later. It could be added for that period. |
+| **The primary takes a higher number** | Chosen. Forks already cause that, and each status query already carries the router's epoch. It now also names the primary, for an equal number. |
+
+The primary waits until the assumption is settled, because a higher number would hide a gateway's evidence. It raises `abandoned_history` only after the new epoch has started, which a deposed primary's never does.
+
+## The home shard
+
+The bank's log reveals a rollback to the shards of a lost payout's key and account. The home shard may be neither. It then lost the file undetected, while another shard restored the payout, and the same wages
+under another run ID were paid twice in 3 of 3 seeds.
+
+| Option | Result |
+|---|---|
+| Rebuild the claims after every power cut | It reads 35 days of payouts and all runs, while no file is admitted. |
+| Look for unknown runs in the receipts | It needs origin tags. |
+| A restoring shard tells the home shard | It misses a rollback of the home shard alone, and a file can be admitted first. |
+| **Ask every shard for its payouts since the home shard's last surviving record, and rebuild if one has no file** | Chosen. After a real power cut those are the payouts of 10 s, which is the margin for the clocks. |
+
+A shard answers only after its own check, so after a power cut files wait for every shard. Payouts without a run do not.
+
 ## Costs
 
 | | 0.6.1 | Now |
@@ -101,6 +164,5 @@ A running node that continues old disks used to start a restore, and archive its
 
 - A rollback that no running node, gateway or receipt contradicts. Its tokens are refused, and a node that returns later is salvaged.
 - A fork that runs and is cut off from the primary and the witnesses still answers a lost token. It has no evidence of the rollback.
-- A primary that has outlived a rollback is still accepted by a witness that has no record from after it, or if its monotonic clock was stopped, or if its history has a later forced epoch.
 - A token of an earlier release has no ID, and can pass on a reused number.
 - An operator who waives the witnesses to force a failover to a fork revives payouts whose claims other shards may lack, until their receipts restore those claims.

@@ -49,7 +49,7 @@ Full witnesses still take salvage records. Otherwise the forked region could not
 
 **A repair bypassed the salvage.** The primary holds a forked node's fetch until its payouts are salvaged. But a node with a damaged state loads a snapshot from any peer without a fetch, and then archived its intact log.
 It now waits for the primary, as it does for a search of bodies, if the snapshot has a forced ledger after its log's last epoch. Waiting in every repair was rejected, because a shard may need that repair to get a primary at all.
-A fork of an undetected rollback has no forced ledger, so a repair can still archive it unsalvaged.
+A fork of an undetected rollback has no forced ledger, so a repair also compares its committed end with the snapshot's epochs, and never installs over a fork.
 
 **`latest` named the wrong ledger.** The runbook moves the role back after the lost site returns, and `ledger salvage list latest` then reported the switchover's 0 missing payouts. For these commands, `latest` is now the newest incident that has missing payouts.
 

@@ -38,7 +38,6 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.node.writes.WriteIntake;
-import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.Scope;
@@ -69,6 +68,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private final StateRepair stateRepair;
     private final ReadService reads;
     private final FailureDetector detector;
+    private final ObservedEpochs observedEpochs;
     private final SwitchoverTarget switchoverTarget;
     private final GapDigests digests;
     private final StatusPublisher statusPublisher;
@@ -121,6 +121,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         reads = new ReadService(environment, shard, context.getState(), this);
         digests = new GapDigests(context, nodeScope);
         detector = new FailureDetector(context, nodeScope, this);
+        observedEpochs = new ObservedEpochs(context, detector::recordObservedEpoch);
         switchoverTarget = new SwitchoverTarget(context, detector, this);
         writeIntake =
                 new WriteIntake(context, nodeScope, () -> getRole() == NodeStatus.Role.CANDIDATE, this::dispatchWrites);
@@ -260,6 +261,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         Primary primary = transitionTo(scope -> new Primary(context, scope, leadership, digests));
         primary.start(() -> {
             LOG.info("Active as the primary of epoch={}", leadership.getEpoch());
+            observedEpochs.reportRollbacks();
             publishRole();
         });
     }
@@ -324,8 +326,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
             case PRIMARY_ANNOUNCEMENT -> receiveAnnouncement(peer, envelope.getPrimaryAnnouncement());
             case SWITCHOVER_PROBE -> switchoverTarget.receiveProbe(peer, envelope);
             case SWITCHOVER_OFFER -> switchoverTarget.receiveOffer(envelope.getSwitchoverOffer());
-            case STATUS_QUERY, PULL ->
-                statusPublisher.sendStatus(peer, envelope, role instanceof Primary primary ? primary : null);
+            case STATUS_QUERY, PULL -> receiveStatusQuery(peer, envelope);
 
             case ADMIN_REQUEST -> receiveAdminRequest(peer, envelope);
             case WITNESS_STATUS -> receiveWitnessStatus(peer, envelope);
@@ -346,6 +347,14 @@ public final class Node implements ReadHost, FailureDetector.Host {
         }
     }
 
+    private void receiveStatusQuery(String peer, Envelope envelope) {
+        Primary primary = role instanceof Primary own ? own : null;
+        statusPublisher.sendStatus(peer, envelope, primary);
+        if (primary != null) {
+            observedEpochs.compareEpoch(peer, envelope.getStatusQuery().getReachability(), primary);
+        }
+    }
+
     private void dispatchWrites(String peer, Envelope request) {
         if (!(role instanceof Primary primary && primary.receiveEnvelope(peer, request))) {
             WriteHandler.refuse(context, peer, request, WriteStatus.NOT_PRIMARY);
@@ -363,11 +372,6 @@ public final class Node implements ReadHost, FailureDetector.Host {
     private void receiveAnnouncement(String sender, PrimaryAnnouncement announcement) {
         if (announcement.getEpoch()
                 < context.getLog().getEpochAt(context.getLog().getCommittedPosition())) {
-            return;
-        }
-        if (announcement.hasUnconfirmedHistory()
-                && Ancestry.compare(context.getCommitted(), announcement.getUnconfirmedHistory()) == Ancestry.FORK) {
-            // If this node is the fork, it follows the sender once that has a quorum.
             return;
         }
         if (!(role instanceof Follower)) {

@@ -119,12 +119,7 @@ final class Primary implements NodeRole, WitnessRetention {
         commitLog = new CommitLog(
                 context, scope, quorum, Epoch.of(leadership.shardRecord().getGrant()));
         followers = new FollowerTracker(
-                context,
-                scope,
-                leadership,
-                quorum::getCompletedHeartbeat,
-                quorum::isDiskSlow,
-                quorum::describeUnconfirmedHistory);
+                context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow, commitLog::confirmEpoch);
         recoveryTrimmer = new RecoveryTrimmer(context, scope, leadership, quorum);
         appender = new PayoutAppender(state, commitLog);
         writes = new WriteHandler(context, scope, commitLog, appender);

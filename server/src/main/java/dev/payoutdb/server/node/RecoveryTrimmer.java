@@ -48,12 +48,7 @@ final class RecoveryTrimmer {
         this.leadership = leadership;
         this.quorum = quorum;
         followers = new FollowerTracker(
-                context,
-                scope,
-                leadership,
-                quorum::getCompletedHeartbeat,
-                quorum::isDiskSlow,
-                quorum::describeUnconfirmedHistory);
+                context, scope, leadership, quorum::getCompletedHeartbeat, quorum::isDiskSlow, _ -> {});
     }
 
     /** Names the way out of the waits that no trimming can end. See journal/witness-stalls.md. */

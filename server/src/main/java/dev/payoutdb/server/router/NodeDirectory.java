@@ -202,7 +202,8 @@ final class NodeDirectory {
     }
 
     private static ReachabilityReport createReachabilityReport(ShardEntry entry) {
-        ReachabilityReport.Builder report = ReachabilityReport.newBuilder().setEpoch(entry.epoch);
+        ReachabilityReport.Builder report =
+                ReachabilityReport.newBuilder().setEpoch(entry.epoch).setPrimary(entry.primaryName);
         if (entry.primary != null) {
             report.setSilenceMs(entry.primary.getUnexplainedSilenceMs(entry.polledAtMs))
                     .setRelayed(entry.primary.findRelayPath(entry.polledAtMs) != null);

@@ -59,6 +59,9 @@ final class WitnessShard {
 
     private long locationHash;
 
+    /** The last grant that this process has accepted. The promise may instead be from an old disk, its own or a peer's. */
+    private EpochGrant acceptedGrant = EpochGrant.getDefaultInstance();
+
     /** Whether a primary has sent a record that contradicts the trimmed ones, so that they are of an abandoned history. */
     private boolean isBaseAbandoned;
 
@@ -285,6 +288,7 @@ final class WitnessShard {
             storage.saveMetadata(storage.getMetadata().toBuilder().setHistory(Histories.UNIDENTIFIED));
         }
         recordIncarnation();
+        acceptedGrant = grant.equals(getPromise()) ? grant : acceptedGrant;
         return grant.equals(getPromise());
     }
 
@@ -296,7 +300,12 @@ final class WitnessShard {
                 .setRound(append.getRound())
                 .setSpace(capacity.computeSpace())
                 .setUsedCapacityPercent(capacity.computeUsedPercent());
-        if (!isFromForkedPrimary(append) && acceptGrant(append.getGrant())) {
+        if (append.getGrant().getEpoch() >= getPromise().getEpoch()
+                && !append.getGrant().equals(acceptedGrant)
+                && append.getKnownIncarnation() != incarnation) {
+            // This process may have started in a rollback that the sender has outlived.
+            reply.setResult(Result.UNCONFIRMED_GRANT);
+        } else if (acceptGrant(append.getGrant())) {
             adoptHistory(history);
             capacity.recordBacklog(shard, append.getBacklogCount());
             adoptMembership(append.getMembership());
@@ -329,24 +338,6 @@ final class WitnessShard {
         });
     }
 
-    /**
-     * Returns whether {@code append} is from a primary that has no quorum, has not sealed this witness, and lacks a record that
-     * may be committed. Its higher epoch number may be of a history that a rollback has abandoned.
-     */
-    private boolean isFromForkedPrimary(WitnessAppend append) {
-        if (!append.hasUnconfirmedHistory()
-                || append.getGrant().equals(getPromise())
-                || mayHaveDiscardedRecords(append)) {
-            return false;
-        }
-        ShardLog log = getActiveLog();
-        long endPosition = log.getEnd().getPosition();
-        // A restart loses committedPosition.
-        long position =
-                readmitted ? Math.clamp(committedPosition, log.getBase().getPosition(), endPosition) : endPosition;
-        return Ancestry.compare(log.getPointAt(position), append.getUnconfirmedHistory()) == Ancestry.FORK;
-    }
-
     private Result appendChunks(WitnessAppend append, WitnessAppendReply.Builder reply) {
         liveness.recordAppend(append);
         LogPoint previous = append.getPrevious();
@@ -377,6 +368,7 @@ final class WitnessShard {
                 storage.resetTo(previous);
             }
             isBaseAbandoned = false;
+            committedPosition = Math.min(committedPosition, previous.getPosition());
         }
         if (predatesForcedEpoch) {
             storage.saveMetadata(storage.getMetadata().toBuilder().setForcedEpoch(append.getForcedEpoch()));
@@ -455,6 +447,8 @@ final class WitnessShard {
         if (!hasRecord(Protos.getFirstPoint(chunk))) {
             if (position <= log.getEnd().getPosition()) {
                 log.truncateAfter(position - 1);
+                // The removed records may be committed on a history that a rollback has abandoned.
+                committedPosition = Math.min(committedPosition, position - 1);
             }
             log.append(chunk);
         } else if (position > log.getBase().getPosition()

@@ -96,7 +96,9 @@ class AbandonedHistoryTest extends ForcedScenario {
         rollBackOtherMachines(seed, () -> awaitPromotionAfter(() -> operator.switchOver(0, westReplica.getName())));
         Machine currentPrimary = cluster.getPrimary(0);
         long epoch = getModel().getEpoch();
-        PacketFilter appends = network.dropPackets(matchFrom(westReplica, MessageCase.WITNESS_APPEND));
+        // A router's query would show the higher epoch to the current primary, which would then depose the other one.
+        PacketFilter appends = network.dropPackets(matchFrom(westReplica, MessageCase.WITNESS_APPEND)
+                .or(matchTo(currentPrimary, MessageCase.STATUS_QUERY)));
         List<Packet> queries = recordPackets(matchTo(westReplica, MessageCase.STATUS_QUERY));
         List<Packet> statuses = recordPackets(matchFrom(westReplica, MessageCase.NODE_STATUS));
 

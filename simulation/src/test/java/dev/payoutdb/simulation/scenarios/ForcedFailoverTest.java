@@ -330,9 +330,8 @@ class ForcedFailoverTest extends ForcedScenario {
         PacketFilter commit = network.holdPackets(matchTo(standby, MessageCase.WITNESS_APPEND_REPLY));
         operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
         awaitMatch(commit);
-        // The forced epoch commits only once the coordinators have answered the registration of its witnesses.
-        List<Packet> registrations = recordPackets(
-                packet -> packet.envelope().getCoordinatorRequest().hasRegisterWitnesses());
+        // The forced epoch commits only once the coordinators have confirmed it, and registered its witnesses.
+        List<Packet> registrations = recordPackets(packet -> packet.envelope().getCoordinatorRequest().hasRegisterWitnesses() || packet.envelope().getCoordinatorRequest().getReadCluster().getThroughQuorumWrite());
         PacketFilter survey = network.holdPackets(matchTo(standby, MessageCase.WITNESS_STATUS)
                 .or(matchTo(standby, MessageCase.COORDINATOR_REPLY)
                         .and(reply -> registrations.stream()

@@ -47,6 +47,15 @@ public final class WitnessLink {
     private long retainedAfterPosition;
     private long confirmedRound;
     private long incarnation;
+
+    /** The last process for which the grant is confirmed. See {@link GrantConfirmation}. */
+    private long knownIncarnation;
+
+    /** A process that has answered since, or 0. It becomes the known one once the grant is confirmed in {@link #requiredRound}. */
+    private long unknownIncarnation;
+
+    private long requiredRound;
+    private boolean refusesGrant;
     private long readmitPosition;
     private boolean readmitted;
     private boolean empty = true;
@@ -70,6 +79,7 @@ public final class WitnessLink {
         this.context = context;
         this.registration = registration;
         this.member = member;
+        knownIncarnation = member.getIncarnation();
         this.name = name;
         this.sentPosition = sentPosition;
         lastReplyAtMs = context.getMonotonicMs();
@@ -93,6 +103,42 @@ public final class WitnessLink {
 
     boolean isFenced() {
         return fenced || (hasReplied && !isRegistered() && registration.isRefused());
+    }
+
+    /** Returns whether the witness awaits a confirmation of the grant. */
+    boolean refusesGrant() {
+        return refusesGrant;
+    }
+
+    void recordKnownIncarnation(long processIncarnation) {
+        knownIncarnation = processIncarnation;
+        unknownIncarnation = 0;
+    }
+
+    /** Returns whether {@code processIncarnation} is new, so that the grant must be confirmed in {@code nextRound}. */
+    boolean requireConfirmation(long processIncarnation, long nextRound) {
+        if (processIncarnation == knownIncarnation || processIncarnation == unknownIncarnation) {
+            return false;
+        }
+        unknownIncarnation = processIncarnation;
+        requiredRound = nextRound;
+        return true;
+    }
+
+    /** Takes in that the grant was in force in {@code round}. */
+    void applyConfirmation(long round) {
+        if (round >= requiredRound) {
+            recordKnownIncarnation(unknownIncarnation);
+        }
+    }
+
+    boolean awaitsConfirmation() {
+        return unknownIncarnation != 0;
+    }
+
+    /** Returns the last round whose grant the witness has accepted, registered or not. */
+    long getAcceptedRound() {
+        return confirmedRound;
     }
 
     /** Returns whether the witness would count as empty in a seal. */
@@ -226,6 +272,9 @@ public final class WitnessLink {
     }
 
     private void transmit(WitnessAppend.Builder append) {
+        if (!readmitted || refusesGrant) {
+            append.setKnownIncarnation(knownIncarnation);
+        }
         context.send(name, context.createMessage().setRequestId(nextSequence++).setWitnessAppend(append));
     }
 
@@ -246,8 +295,9 @@ public final class WitnessLink {
         while (!inFlight.isEmpty() && inFlight.getFirst().sequence() <= sequence) {
             inFlightBytes -= inFlight.removeFirst().byteCount();
         }
-        if (reply.getResult() == Result.FENCED) {
-            fenced = true;
+        refusesGrant = reply.getResult() == Result.UNCONFIRMED_GRANT;
+        if (reply.getResult() == Result.FENCED || refusesGrant) {
+            fenced |= !refusesGrant;
             return false;
         }
         if (reply.getIncarnation() != incarnation) {

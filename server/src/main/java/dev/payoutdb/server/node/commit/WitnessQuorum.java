@@ -34,7 +34,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +61,7 @@ public final class WitnessQuorum {
     private final Leadership leadership;
     private final WitnessRetention retention;
     private final WitnessRegistration registration;
+    private final GrantConfirmation confirmation;
     private final List<WitnessLink> links = new ArrayList<>();
     private final Map<WitnessLink, WitnessRefill> refills = new HashMap<>();
     private @Nullable WitnessLink bodyLink;
@@ -106,6 +106,8 @@ public final class WitnessQuorum {
         epochStartPosition = ownLog.getEndPosition();
         lastHeartbeatAtMs = context.getMonotonicMs();
         registration = new WitnessRegistration(context, scope, leadership.shardRecord(), this::countRegistered);
+        confirmation =
+                new GrantConfirmation(context, scope, leadership.shardRecord().getGrant());
         List<String> witnesses = context.getWitnesses(leadership.shardRecord().getWitnessGroup());
         Map<String, WitnessMember> members = assignMembers(witnesses, registration.getMembership());
         for (String witness : witnesses) {
@@ -123,6 +125,9 @@ public final class WitnessQuorum {
         for (WitnessLink link : links) {
             // The first membership must have all sealed stores, because the next seal takes any other store for empty.
             WitnessStatus status = leadership.sealedStatuses().get(link.getName());
+            if (status != null) {
+                link.recordKnownIncarnation(status.getIncarnation());
+            }
             if (status != null && mayRegister(link, mayBeReplaced(status, link.getMember()))) {
                 link.observeProcess(status.getStoreId(), status.getIncarnation(), status.getLocationHash());
             }
@@ -262,23 +267,16 @@ public final class WitnessQuorum {
         return context.getMonotonicMs() - lastHeartbeatAtMs;
     }
 
-    /**
-     * Returns this node's history with its uncommitted records, if no heartbeat has completed for the failure timeout. The other
-     * processes may have been rolled back meanwhile, and have continued under a lower epoch number. See journal/epoch-ids.md.
-     */
-    public Optional<LogSummary> describeUnconfirmedHistory() {
-        return getSilenceMs() > context.getSetting(Setting.FAILURE_TIMEOUT_MS)
-                ? Optional.of(LogSummaries.extendBackward(context.getLog().getSummary(), context.describeHistory()))
-                : Optional.empty();
-    }
-
     /** Returns whether this node's own fsyncs make its commits slow. */
     public boolean isDiskSlow() {
         return diskSlowness.isSlow();
     }
 
     public long countFencedWitnesses() {
-        return links.stream().filter(WitnessLink::isFenced).count();
+        return links.stream()
+                .filter(link -> link.isFenced()
+                        || (link.refusesGrant() && link.awaitsConfirmation() && confirmation.isDenied()))
+                .count();
     }
 
     /** Returns whether a commit needs a witness that is full. */
@@ -361,9 +359,8 @@ public final class WitnessQuorum {
     }
 
     private WitnessAppend.Builder createAppend(WitnessLink link) {
-        WitnessAppend.Builder append = createSpaceFlags();
-        describeUnconfirmedHistory().ifPresent(append::setUnconfirmedHistory);
-        return append.setGrant(leadership.shardRecord().getGrant())
+        return createSpaceFlags()
+                .setGrant(leadership.shardRecord().getGrant())
                 .setForcedEpoch(leadership.shardRecord().getForcedEpoch())
                 .setCommittedPosition(context.getLog().getCommittedPosition())
                 .setRound(round)
@@ -386,6 +383,10 @@ public final class WitnessQuorum {
                     requireNonNull(refills.get(link)).advance(reply.getLog());
                 }
                 if (reply.getResult() != WitnessAppendReply.Result.FENCED) {
+                    confirmGrant(link, reply.getIncarnation());
+                }
+                if (reply.getResult() != WitnessAppendReply.Result.FENCED
+                        && reply.getResult() != WitnessAppendReply.Result.UNCONFIRMED_GRANT) {
                     if (reply.getIncarnation() == link.getIncarnation()
                             && link.isExcluded()
                             && mayRegister(link, reply.getReplaced())) {
@@ -406,7 +407,24 @@ public final class WitnessQuorum {
         }
     }
 
+    /** Confirms the grant for the witness processes that have started since it was last known to be in force. */
+    private void confirmGrant(WitnessLink source, long incarnation) {
+        if (source.requireConfirmation(incarnation, getNextRound())) {
+            replicate();
+        }
+        for (WitnessLink link : links) {
+            if (link.awaitsConfirmation()) {
+                link.applyConfirmation(
+                        Math.max(getQuorumValue(WitnessLink::getAcceptedRound), confirmation.getConfirmedRound()));
+            }
+            if (link.awaitsConfirmation()) {
+                confirmation.askCoordinators(round);
+            }
+        }
+    }
+
     private void registerMembers(MembershipVersion reportedVersion) {
+        
         registration.registerMembers(
                 links.stream()
                         .map(WitnessLink::getMember)

@@ -192,6 +192,12 @@ public final class FailureDetector {
         abandonedEpoch = Math.max(abandonedEpoch, epoch);
     }
 
+    /** Records an {@code epoch} that a router or a gateway knew before the witnesses confirmed this node's, which is no later. */
+    public void recordObservedEpoch(long epoch) {
+        recordAbandonedEpoch(epoch);
+        survey.recordObservedEpoch(epoch);
+    }
+
     /**
      * Returns whether an abandoned history has reached the number {@code epoch}. Its node may have shown that number to routers and gateways,
      * which then ignore the primary of {@code epoch} until it takes a higher one.
@@ -268,7 +274,7 @@ public final class FailureDetector {
         List<WitnessStatus> statuses = survey.getStatuses();
         survey.setMissingRecord(Optional.empty());
         if (host.suspectsPrimary()) {
-            context.forkDetector().observeWitnesses(context.describeHistory(), listWitnessLogs(statuses));
+            context.forkDetector().observeWitnesses(context.describeHistory(), survey.listCurrentLogs());
         }
         if (requestedPlan != null
                 && !requestedPlan.isForced()
@@ -314,7 +320,7 @@ public final class FailureDetector {
                         && !context.getState().getHeader().hasRestoredFrom()) {
                     survey.setMissingRecord(Optional.of(context.getCommitted()));
                 }
-                warnBehindEvidence(evidence, statuses);
+                warnBehindEvidence(evidence);
                 return;
             }
         }
@@ -358,22 +364,13 @@ public final class FailureDetector {
         }
         LogSummary evidence = SealQuorum.selectEvidence(statuses, survey.getForcedEpoch());
         Optional<Map.Entry<String, LogSummary>> nodeAhead =
-                peerHistories.findNodeAheadOf(evidence, listWitnessLogs(statuses));
+                peerHistories.findNodeAheadOf(evidence, survey.listCurrentLogs());
         nodeAhead.ifPresent(entry -> preconditions.reportOldWitnessDisks(
                 evidence.getEndPosition(), entry.getKey(), entry.getValue().getEndPosition()));
         return nodeAhead.isPresent() || peerHistories.awaitsReports(context.getMonotonicMs() - unsuspectedAtMs);
     }
 
-    /** Returns the logs of {@code statuses} that no forced failover has abandoned. */
-    private List<LogSummary> listWitnessLogs(List<WitnessStatus> statuses) {
-        long forcedEpoch = survey.getForcedEpoch();
-        return statuses.stream()
-                .filter(status -> SealQuorum.isCurrent(status, forcedEpoch))
-                .map(WitnessStatus::getLog)
-                .toList();
-    }
-
-    private void warnBehindEvidence(LogSummary evidence, List<WitnessStatus> statuses) {
+    private void warnBehindEvidence(LogSummary evidence) {
         if (context.getMonotonicMs() - behindSinceMs < WARNING_DELAY_MS
                 || context.getState().getHeader().hasRestoredFrom()) {
             return;
@@ -381,7 +378,7 @@ public final class FailureDetector {
         if (host.suspectsPrimary() && context.forkDetector().isForked()) {
             preconditions.reportFork(context.getCommitted());
         } else if (host.suspectsPrimary()
-                && PeerHistories.isAheadOf(context.describeHistory(), evidence, listWitnessLogs(statuses))) {
+                && PeerHistories.isAheadOf(context.describeHistory(), evidence, survey.listCurrentLogs())) {
             preconditions.reportOldWitnessDisks(
                     evidence.getEndPosition(),
                     context.getName(),

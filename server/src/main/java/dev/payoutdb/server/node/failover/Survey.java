@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.EpochGrant;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.ReadCluster;
 import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.SealAssumption;
@@ -60,6 +61,7 @@ final class Survey {
     private boolean isRecordRecovered;
 
     private long deposedEpoch;
+    private long observedEpoch;
     private Optional<LogPoint> missingRecord = Optional.empty();
     private long recordChangedAtMs = ShardContext.NEVER_MS;
 
@@ -142,6 +144,11 @@ final class Survey {
         missingRecord = point;
     }
 
+    /** Records an {@code epoch} that a router or a gateway knows. If the coordinators lack it, it may be a forgotten forced one. */
+    void recordObservedEpoch(long epoch) {
+        observedEpoch = Math.max(observedEpoch, epoch);
+    }
+
     /** Tells the witnesses that this process has outlived its {@code epoch}. */
     void reportDeposed(long epoch) {
         deposedEpoch = epoch;
@@ -192,16 +199,14 @@ final class Survey {
     /** Returns whether the coordinators lack an epoch that was taken. A restored backup's epochs are of another history. */
     private boolean isRecordStale() {
         return hasRecentCoordinatorAnswer()
-                && getHighestEpoch() > shardRecord.getGrant().getEpoch()
+                && Math.max(getHighestEpoch(), observedEpoch)
+                        > shardRecord.getGrant().getEpoch()
                 && !context.getState().getHeader().hasRestoredFrom();
     }
 
     /** Follows a forced failover to {@code group} that the coordinators have forgotten. */
     private void observeOtherGroup(String group, WitnessStatus status) {
-        long knownEpoch = getStatuses().stream()
-                .mapToLong(WitnessStatus::getForcedEpoch)
-                .reduce(shardRecord.getForcedEpoch(), Math::max);
-        if (status.getForcedEpoch() > knownEpoch
+        if (status.getForcedEpoch() > getReportedForcedEpoch()
                 && status.getForcedEpoch() >= context.getState().getLedgers().getForcedEpoch()) {
             observations.clear();
             shardRecord = ShardRecord.newBuilder()
@@ -345,12 +350,27 @@ final class Survey {
     }
 
     long getForcedEpoch() {
-        long witnessed = getStatuses().stream()
-                .mapToLong(WitnessStatus::getForcedEpoch)
-                .max()
-                .orElse(0);
         return Math.max(
-                Math.max(shardRecord.getForcedEpoch(), witnessed),
-                context.getState().getLedgers().getForcedEpoch());
+                getReportedForcedEpoch(), context.getState().getLedgers().getForcedEpoch());
+    }
+
+    private long getReportedForcedEpoch() {
+        return getStatuses().stream()
+                .mapToLong(WitnessStatus::getForcedEpoch)
+                .reduce(shardRecord.getForcedEpoch(), Math::max);
+    }
+
+    /**
+     * Returns the witnesses' logs that no forced failover has abandoned. A committed forced epoch is on two witnesses of some
+     * group. So if the coordinators and two witnesses of every group lack that of this node, a rollback has lost it.
+     */
+    List<LogSummary> listCurrentLogs() {
+        boolean areAllGroupsKnown = hasRecentCoordinatorAnswer()
+                && otherGroups.listSilentGroups(shardRecord.getWitnessGroup()).isEmpty();
+        long forcedEpoch = areAllGroupsKnown ? getReportedForcedEpoch() : getForcedEpoch();
+        return getStatuses().stream()
+                .filter(status -> SealQuorum.isCurrent(status, forcedEpoch))
+                .map(WitnessStatus::getLog)
+                .toList();
     }
 }

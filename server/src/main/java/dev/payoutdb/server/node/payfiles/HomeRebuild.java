@@ -1,5 +1,10 @@
 package dev.payoutdb.server.node.payfiles;
 
+import dev.payoutdb.storage.log.ShardLog;
+import java.util.Optional;
+import dev.payoutdb.core.payout.EpochStarts;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.core.proto.WageQuery;
 import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.core.proto.WageQuery.RunScan;
@@ -13,10 +18,13 @@ import java.util.Set;
 
 /**
  * Rebuilds the claims and cancellations from all shards, after the home shard has lost records or was upgraded from a release
- * without files. Nothing is sealed until it is complete. A failover starts it again.
+ * without files. After a start from disks that may be old, the shards' newest payouts tell whether it has. Nothing is sealed until it is complete. A failover starts it again.
  */
 final class HomeRebuild {
     private static final long CHECK_INTERVAL_MS = 250;
+
+    /** A payout of a lost file follows the last surviving record, by the clock of another machine. */
+    private static final long CLOCK_MARGIN_MS = 10_000;
 
     private final Home home;
     private final ShardContext context;
@@ -39,13 +47,52 @@ final class HomeRebuild {
 
     void start() {
         long requiredEpoch = home.wageImport().getRequiredEpoch();
-        if (book.getEmployer().getRebuiltEpoch() >= requiredEpoch) {
+        boolean isRebuilt = book.getEmployer().getRebuiltEpoch() >= requiredEpoch;
+        Optional<Ledger> unchecked = context.getState().getLedgers().getAll().stream()
+                .filter(ledger -> ledger.getEpoch() > book.getEmployer().getCheckedEpoch()
+                        && EpochStarts.assumesCurrentWitnesses(ledger.getStart()))
+                .findFirst();
+        if (isRebuilt && unchecked.isEmpty()) {
             isComplete = true;
-        } else if (WageServer.hasEveryPayout(context.getState())) {
-            scanShards(requiredEpoch);
-        } else {
+        } else if (!WageServer.hasEveryPayout(context.getState())) {
             scope.schedule(CHECK_INTERVAL_MS, this::start);
+        } else if (isRebuilt) {
+            checkForLostFiles(unchecked.orElseThrow());
+        } else {
+            scanShards(requiredEpoch);
         }
+    }
+
+    /** The bank's log reveals old disks only to the shards of a lost payout's key and account, which need not include this one. */
+    private void checkForLostFiles(Ledger ledger) {
+        long epoch = context.getCommitted().getEpoch();
+        PayoutScan newestPayouts = PayoutScan.newBuilder()
+                .setSinceMs(Math.max(
+                        getTimeBeforeMs(ledger) - CLOCK_MARGIN_MS, context.getWallClockMs() - ClaimIndex.RETENTION_MS))
+                .setWithoutRunSinceMs(Long.MAX_VALUE)
+                .build();
+        home.wageImport().findLostFile(newestPayouts, isFound -> {
+            book.updateEmployer(employer -> {
+                if (isFound) {
+                    employer.setLostFileEpoch(epoch);
+                } else {
+                    employer.setCheckedEpoch(epoch);
+                }
+            });
+            book.getRows().awaitCommit(() -> book.getRows().queueTask(1, this::start));
+        });
+    }
+
+    /** Returns a time at or before that of the last record which the epoch of {@code ledger} took over from its predecessor. */
+    private long getTimeBeforeMs(Ledger ledger) {
+        ShardLog log = context.getLog();
+        if (ledger.getEndPosition() <= log.getBase().getPosition()) {
+ return 0;
+ }
+ return log.read(ledger.getEndPosition() - 1, ledger.getEndPosition(), 1).stream()
+                .mapToLong(LogChunk::getTimestampMs)
+                .findFirst()
+                .orElse(0);
     }
 
     private void scanShards(long requiredEpoch) {
@@ -57,7 +104,7 @@ final class HomeRebuild {
         RunScan allRuns =
                 RunScan.newBuilder().setSinceMs(recentPayouts.getSinceMs()).build();
         Runnable finish = () -> {
-            book.updateEmployer(employer -> employer.setRebuiltEpoch(requiredEpoch));
+            book.updateEmployer(employer -> employer.setRebuiltEpoch(requiredEpoch).setCheckedEpoch(context.getCommitted().getEpoch()));
             book.getRows().awaitCommit(() -> isComplete = true);
         };
         home.wageImport()

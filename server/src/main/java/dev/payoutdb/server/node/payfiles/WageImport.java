@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.payfiles;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.WageClaims;
@@ -43,14 +44,14 @@ final class WageImport {
         this.shards = shards;
     }
 
-    /** Returns the epoch after which the claims must have been rebuilt: the last forced one, 1 after an upgrade, or 0. */
+    /** Returns the epoch after which the claims must have been rebuilt: the last that lost files, 1 after an upgrade, or 0. */
     long getRequiredEpoch() {
         LedgerBook ledgers = context.getState().getLedgers();
         boolean precedesFiles = ledgers.getAll().stream()
                 .findFirst()
                 .filter(first -> first.getStart().getRulesVersion() < FIRST_RULES_VERSION)
                 .isPresent();
-        return Math.max(ledgers.getDataLossEpoch(), precedesFiles ? 1 : 0);
+        return Math.max(Math.max(ledgers.getDataLossEpoch(), book.getEmployer().getLostFileEpoch()), precedesFiles ? 1 : 0);
     }
 
     /** Returns whether the shards may have payouts of runs that no file lists. */
@@ -64,7 +65,15 @@ final class WageImport {
 
     /** Calls {@code onComplete} in a task of {@link HomeRows}, once every shard has answered. */
     void importPayouts(PayoutScan scan, Runnable onComplete) {
-        visitShards((shard, onScanned) -> importPage(shard, scan, onScanned), onComplete);
+        visitShards((shard, onScanned) -> scanPage(shard, scan, this::addWages, onScanned), onComplete);
+    }
+
+    /** Tells {@code onComplete}, in a task of {@link HomeRows}, whether {@code scan} has a row of a file that the home shard lacks. */
+    void findLostFile(PayoutScan scan, Consumer<Boolean> onComplete) {
+        boolean[] isFound = {false};
+        Consumer<List<Wage>> check = wages -> isFound[0] |= wages.stream()
+                .anyMatch(wage -> isUnknown(wage) && !isReplacementWithinRun(wage.getClaim(), wage.getPayRunId()));
+        visitShards((shard, onScanned) -> scanPage(shard, scan, check, onScanned), () -> onComplete.accept(isFound[0]));
     }
 
     /** Calls {@code visitor} for each shard with the callback that ends its visit, a few shards at a time. */
@@ -87,18 +96,13 @@ final class WageImport {
         }
     }
 
-    private void importPage(int shard, PayoutScan scan, Runnable onScanned) {
+    private void scanPage(int shard, PayoutScan scan, Consumer<List<Wage>> onWages, Runnable onScanned) {
         shards.sendQuery(shard, WageQuery.newBuilder().setScanPayouts(scan), reply -> {
             Lists.partition(reply.getWagesList(), WageClaims.PAGE_ROW_COUNT)
-                    .forEach(wages -> book.getRows().queueTask(wages.size(), () -> addWages(wages)));
+                    .forEach(wages -> book.getRows().queueTask(wages.size(), () -> onWages.accept(wages)));
             book.getRows().queueTask(1, () -> {
                 if (reply.hasNextPosition()) {
-                    importPage(
-                            shard,
-                            scan.toBuilder()
-                                    .setAfterPosition(reply.getNextPosition())
-                                    .build(),
-                            onScanned);
+                    scanPage(shard, scan.toBuilder().setAfterPosition(reply.getNextPosition()).build(), onWages, onScanned);
                 } else {
                     onScanned.run();
                 }

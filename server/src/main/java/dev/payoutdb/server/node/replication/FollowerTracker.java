@@ -7,7 +7,6 @@ import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.FollowerReport;
 import dev.payoutdb.core.proto.HistoryVerdict;
 import dev.payoutdb.core.proto.LogPoint;
-import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.proto.PrimaryHealth;
 import dev.payoutdb.core.proto.ReadCluster;
@@ -20,16 +19,16 @@ import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A primary's view of its followers: who is the standby, and how far each region has fsynced the log. */
@@ -51,7 +50,11 @@ public final class FollowerTracker {
     private final Leadership leadership;
     private final LongSupplier completedHeartbeat;
     private final BooleanSupplier isDiskSlow;
-    private final Supplier<Optional<LogSummary>> unconfirmedHistory;
+    private final Consumer<Runnable> confirmEpoch;
+
+    /** The followers whose announcement awaits a confirmation of the epoch. */
+    private final Set<String> heldAnnouncements = new HashSet<>();
+
     private final QuarantineTimer quarantine;
     private final Map<String, Progress> followers = new HashMap<>();
     /** For each follower, the oldest observation that it may not have reached yet. */
@@ -68,25 +71,34 @@ public final class FollowerTracker {
             Leadership leadership,
             LongSupplier completedHeartbeat,
             BooleanSupplier isDiskSlow,
-            Supplier<Optional<LogSummary>> unconfirmedHistory) {
+            Consumer<Runnable> confirmEpoch) {
         quarantine = new QuarantineTimer(context);
         this.context = context;
         this.scope = scope;
         this.leadership = leadership;
         this.completedHeartbeat = completedHeartbeat;
         this.isDiskSlow = isDiskSlow;
-        this.unconfirmedHistory = unconfirmedHistory;
+        this.confirmEpoch = confirmEpoch;
         startedAtMs = context.getMonotonicMs();
     }
 
     public void start() {
         quarantine.start(scope);
-        scope.repeat(
+        // The commit of the epoch start has just confirmed the epoch.
+        listSilentFollowers().forEach(node -> sendAnnouncement(node, createAnnouncement()));
+        scope.schedule(
                 ANNOUNCE_INTERVAL_MS,
-                () -> context.getPeerNodes().stream()
-                        .filter(node -> !isReporting(node))
-                        .forEach(node -> sendAnnouncement(node, createAnnouncement())));
+                () -> scope.repeat(
+                        ANNOUNCE_INTERVAL_MS,
+                        () -> listSilentFollowers()
+                                .forEach(node -> sendAfterConfirmation(node, createAnnouncement()))));
         scope.repeat(SITE_POLL_INTERVAL_MS, this::pollLostSites);
+    }
+
+    private List<String> listSilentFollowers() {
+        return context.getPeerNodes().stream()
+                .filter(node -> !isReporting(node))
+                .toList();
     }
 
     /** Counts {@code report}, and answers it. {@code isFork} is the result of comparing its history with this node's. */
@@ -99,7 +111,14 @@ public final class FollowerTracker {
                 .setForked(isFork)
                 .build();
         PrimaryAnnouncement.Builder announcement = createAnnouncement();
-        sendAnnouncement(follower, history.hasLog() ? announcement.setVerdict(verdict) : announcement);
+        if (history.hasLog()) {
+            announcement.setVerdict(verdict);
+        }
+        if (isFork) {
+            sendAfterConfirmation(follower, announcement);
+        } else {
+            sendAnnouncement(follower, announcement);
+        }
     }
 
     /** Counts {@code report} without announcing this node as the primary. */
@@ -137,8 +156,17 @@ public final class FollowerTracker {
         context.send(follower, context.createMessage().setCopyConfirmation(confirmation));
     }
 
+    /** A {@code follower} that is not known to share this history may have the current one, if this primary has outlived a rollback. */
+    private void sendAfterConfirmation(String follower, PrimaryAnnouncement.Builder announcement) {
+        if (heldAnnouncements.add(follower)) {
+            confirmEpoch.accept(() -> {
+                heldAnnouncements.remove(follower);
+                sendAnnouncement(follower, announcement);
+            });
+        }
+    }
+
     private void sendAnnouncement(String follower, PrimaryAnnouncement.Builder announcement) {
-        unconfirmedHistory.get().ifPresent(announcement::setUnconfirmedHistory);
         context.send(follower, context.createMessage().setPrimaryAnnouncement(announcement));
     }
 

@@ -10,6 +10,7 @@ import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.LogSummaries;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -176,10 +177,11 @@ public final class SnapshotLoader implements StateTransfer.Listener {
     private void installAfterBodySearch(StateHeader header, long deadlineMs) {
         LogPoint applied = header.getApplied();
         awaitsBodySearch = !isInLog(applied)
-                && !discardGuard.mayDiscardThrough(
-                        context.getLog().getCommittedPosition(),
-                        header,
-                        ShardState.lacksStagedBodies(store) || mayHaveUnsalvagedPayouts());
+                && (isForkOfSnapshot(applied)
+                        || !discardGuard.mayDiscardThrough(
+                                context.getLog().getCommittedPosition(),
+                                header,
+                                ShardState.lacksStagedBodies(store) || mayHaveUnsalvagedPayouts()));
         if (awaitsBodySearch && context.stateMachine().isRepairing() && context.getMonotonicMs() < deadlineMs) {
             StateTransfer completed = requireNonNull(transfer);
             nodeScope.schedule(BODY_SEARCH_POLL_INTERVAL_MS, () -> {
@@ -211,6 +213,12 @@ public final class SnapshotLoader implements StateTransfer.Listener {
         log.archiveAfter(archivesLog ? log.getBase().getPosition() : log.getCommittedPosition());
         installing = true;
         context.stateMachine().beginReload(() -> installStaged(archivesState));
+    }
+
+    /** No snapshot replaces committed records that it lacks. Only a primary that has salvaged them tells this node to archive them. */
+    private boolean isForkOfSnapshot(LogPoint applied) {
+        return Ancestry.compare(context.getCommitted(), ShardState.describeStagedHistory(store, applied))
+                == Ancestry.FORK;
     }
 
     /** A repair takes its snapshot from any peer, so no primary has compared this log with the history after a forced failover. */

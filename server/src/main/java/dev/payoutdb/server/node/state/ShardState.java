@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.EpochHistory;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.ReceiptConflict;
 import dev.payoutdb.core.proto.StateHeader;
@@ -462,17 +464,29 @@ public final class ShardState implements StateView {
                 store, ledger -> ledger.getNewEpoch() > epoch && EpochStarts.hasUnknownRange(ledger.getStart()));
     }
 
+    /** Returns the history of the staged snapshot, which is applied up to {@code applied}. */
+    public static LogSummary describeStagedHistory(KeyValueStore store, LogPoint applied) {
+        LogSummary.Builder history = LogSummary.newBuilder().setEndPosition(applied.getPosition());
+        listStagedLedgers(store)
+                .forEach(ledger -> history.addEpochStarts(
+                        new Epoch(ledger.getNewEpoch(), ledger.getEpochId()).createPoint(ledger.getEndPosition() + 1)));
+        return history.build();
+    }
+
     private static boolean hasStagedLedger(KeyValueStore store, Predicate<StoredLedger> predicate) {
+        return listStagedLedgers(store).stream().anyMatch(predicate);
+    }
+
+    private static List<StoredLedger> listStagedLedgers(KeyValueStore store) {
+        List<StoredLedger> ledgers = new ArrayList<>();
         byte[] startKey = {StateLayout.LEDGER_PREFIX};
         while (true) {
             List<KeyValueStore.Row> rows = store.scanStaged(startKey, 1);
             if (rows.isEmpty() || rows.getFirst().key()[0] != StateLayout.LEDGER_PREFIX) {
-                return false;
+                return ledgers;
             }
             KeyValueStore.Row row = rows.getFirst();
-            if (predicate.test(Protos.parse(StoredLedger.parser(), row.value()))) {
-                return true;
-            }
+            ledgers.add(Protos.parse(StoredLedger.parser(), row.value()));
             startKey = Arrays.copyOf(row.key(), row.key().length + 1);
         }
     }

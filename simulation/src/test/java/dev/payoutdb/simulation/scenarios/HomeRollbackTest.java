@@ -1,0 +1,67 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.simulation.cluster.ClusterImage;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The home shard starts from disks that may be old, and the bank's log has no receipt of its own keys or accounts. */
+class HomeRollbackTest extends PayFileScenario {
+    private static final String RUN_ID = IntStream.iterate(0, number -> number + 1)
+            .mapToObj(number -> "january-" + number)
+            .filter(runId -> SHARD_MAP.getClaimShard(BOB.deriveKey(runId)) == OTHER_SHARD)
+            .findFirst()
+            .orElseThrow();
+
+    @SeededTest
+    void refusesARepetitionOfAFileThatOnlyAnotherShardHasRestored(long seed) {
+        startPayroll(seed);
+        cluster.runFor(3_000);
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        startAllMachines();
+        pay(declareRun(RUN_ID), BOB);
+        awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
+
+        image.restoreDisks();
+        startAllMachines();
+        assertThat(isNewestLedgerForced(OTHER_SHARD)).isTrue();
+        assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
+        confirmAndSignOff(OTHER_SHARD);
+        cluster.runFor(3_000);
+
+        List<Kind> kinds = tryPay(declareRun("retry"), BOB).listKinds();
+        assertPaymentCount(1, BOB);
+        assertThat(kinds).containsExactly(Kind.REPEATED_WAGE);
+        pay(declareRun(RUN_ID), BOB);
+        assertPaymentCount(1, BOB);
+    }
+
+    @SeededTest
+    void rebuildsNothingAfterAPowerCut(long seed) {
+        startPayroll(seed);
+        pay(declareRun(RUN_ID), BOB);
+        awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
+        List<Packet> queries = recordPackets(packet -> packet.hasKind(MessageCase.WAGE_QUERY));
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        startAllMachines();
+
+        assertThat(queries).isNotEmpty().noneMatch(query -> query.envelope().getWageQuery().hasScanRuns());
+        pay(declareRun("february"), ANN);
+    }
+
+    private void startAllMachines() {
+        cluster.getMachines().forEach(Machine::start);
+        cluster.runFor(TIMEOUT_MS);
+    }
+
+    private boolean isNewestLedgerForced(int shard) {
+        return cluster.getModel(shard).getLedgers().lastEntry().getValue().isForced();
+    }
+}
