@@ -141,6 +141,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.listen(nodeScope, reads);
         context.listen(nodeScope, context.loadCounter());
         context.listen(nodeScope, switchoverTarget);
+        context.listen(nodeScope, statusPublisher);
         Stream.of(
                         context.getPeerNodes(),
                         context.getWitnesses(""),

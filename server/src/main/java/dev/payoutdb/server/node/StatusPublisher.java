@@ -5,6 +5,8 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
+import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import java.util.Map;
 import java.util.Set;
@@ -14,12 +16,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers status queries, and tells those who ask about a change of role at once, so that nobody waits for a poll. */
-final class StatusPublisher {
+final class StatusPublisher implements StateListener {
     private static final long SUBSCRIPTION_MS = 10_000;
 
     private final ShardContext context;
     private final Supplier<NodeStatus> statusSource;
     private final Map<String, Long> lastQueryAtMs = new TreeMap<>();
+    private boolean permitsWrites = true;
 
     StatusPublisher(ShardContext context, Supplier<NodeStatus> statusSource) {
         this.context = context;
@@ -56,6 +59,16 @@ final class StatusPublisher {
                     .setLastAssumedEpoch(ledgers.getLastAssumedEpoch());
         }
         context.send(peer, reply);
+    }
+
+    /** A router refuses writes by the primary's last status, so it must learn at once that their blocker has ended. */
+    @Override
+    public void onApplied() {
+        boolean wasBlocked = !permitsWrites;
+        permitsWrites = context.getState().permits(ShardOperation.WRITE_NEW_KEY);
+        if (wasBlocked && permitsWrites && statusSource.get().hasPrimaryStatus()) {
+            publish();
+        }
     }
 
     void publish() {

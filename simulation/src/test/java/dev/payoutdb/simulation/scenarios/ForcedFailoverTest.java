@@ -331,7 +331,10 @@ class ForcedFailoverTest extends ForcedScenario {
         operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
         awaitMatch(commit);
         // The forced epoch commits only once the coordinators have confirmed it, and registered its witnesses.
-        List<Packet> registrations = recordPackets(packet -> packet.envelope().getCoordinatorRequest().hasRegisterWitnesses() || packet.envelope().getCoordinatorRequest().getReadCluster().getThroughQuorumWrite());
+        List<Packet> registrations = recordPackets(packet -> packet.envelope()
+                        .getCoordinatorRequest()
+                        .hasRegisterWitnesses()
+                || packet.envelope().getCoordinatorRequest().getReadCluster().getThroughQuorumWrite());
         PacketFilter survey = network.holdPackets(matchTo(standby, MessageCase.WITNESS_STATUS)
                 .or(matchTo(standby, MessageCase.COORDINATOR_REPLY)
                         .and(reply -> registrations.stream()

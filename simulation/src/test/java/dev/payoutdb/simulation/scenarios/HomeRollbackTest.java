@@ -52,7 +52,9 @@ class HomeRollbackTest extends PayFileScenario {
         cluster.getMachines().forEach(Machine::cutPower);
         startAllMachines();
 
-        assertThat(queries).isNotEmpty().noneMatch(query -> query.envelope().getWageQuery().hasScanRuns());
+        assertThat(queries)
+                .isNotEmpty()
+                .noneMatch(query -> query.envelope().getWageQuery().hasScanRuns());
         pay(declareRun("february"), ANN);
     }
 

@@ -2,7 +2,6 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -94,9 +93,9 @@ class RollbackTest extends ForcedScenario {
         PacketFilter pages = network.dropPackets(matchFrom(westReplica, MessageCase.SALVAGE_PAGE));
 
         westReplica.start();
- westReplica.damageStore(store -> store.damageRow(ShardState.getHeaderKey()));
- westReplica.verifyStore();
- cluster.runFor(OBSERVATION_MS);
+        westReplica.damageStore(store -> store.damageRow(ShardState.getHeaderKey()));
+        westReplica.verifyStore();
+        cluster.runFor(OBSERVATION_MS);
         pages.remove();
 
         assertForkIsSalvaged(lostKeys, newKeys);

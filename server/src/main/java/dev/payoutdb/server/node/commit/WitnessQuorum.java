@@ -424,7 +424,6 @@ public final class WitnessQuorum {
     }
 
     private void registerMembers(MembershipVersion reportedVersion) {
-        
         registration.registerMembers(
                 links.stream()
                         .map(WitnessLink::getMember)

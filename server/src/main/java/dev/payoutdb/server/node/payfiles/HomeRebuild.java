@@ -1,19 +1,19 @@
 package dev.payoutdb.server.node.payfiles;
 
-import dev.payoutdb.storage.log.ShardLog;
-import java.util.Optional;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.LogChunk;
-import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.core.proto.WageQuery;
 import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.core.proto.WageQuery.RunScan;
 import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.storage.log.ShardLog;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -87,9 +87,9 @@ final class HomeRebuild {
     private long getTimeBeforeMs(Ledger ledger) {
         ShardLog log = context.getLog();
         if (ledger.getEndPosition() <= log.getBase().getPosition()) {
- return 0;
- }
- return log.read(ledger.getEndPosition() - 1, ledger.getEndPosition(), 1).stream()
+            return 0;
+        }
+        return log.read(ledger.getEndPosition() - 1, ledger.getEndPosition(), 1).stream()
                 .mapToLong(LogChunk::getTimestampMs)
                 .findFirst()
                 .orElse(0);
@@ -104,7 +104,8 @@ final class HomeRebuild {
         RunScan allRuns =
                 RunScan.newBuilder().setSinceMs(recentPayouts.getSinceMs()).build();
         Runnable finish = () -> {
-            book.updateEmployer(employer -> employer.setRebuiltEpoch(requiredEpoch).setCheckedEpoch(context.getCommitted().getEpoch()));
+            book.updateEmployer(employer -> employer.setRebuiltEpoch(requiredEpoch)
+                    .setCheckedEpoch(context.getCommitted().getEpoch()));
             book.getRows().awaitCommit(() -> isComplete = true);
         };
         home.wageImport()

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.payfiles;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.WageClaims;
@@ -18,6 +17,7 @@ import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Turns the shards' payouts that the home shard does not know into rebuilt files. It is safe to repeat. */
@@ -51,7 +51,8 @@ final class WageImport {
                 .findFirst()
                 .filter(first -> first.getStart().getRulesVersion() < FIRST_RULES_VERSION)
                 .isPresent();
-        return Math.max(Math.max(ledgers.getDataLossEpoch(), book.getEmployer().getLostFileEpoch()), precedesFiles ? 1 : 0);
+        return Math.max(
+                Math.max(ledgers.getDataLossEpoch(), book.getEmployer().getLostFileEpoch()), precedesFiles ? 1 : 0);
     }
 
     /** Returns whether the shards may have payouts of runs that no file lists. */
@@ -102,7 +103,13 @@ final class WageImport {
                     .forEach(wages -> book.getRows().queueTask(wages.size(), () -> onWages.accept(wages)));
             book.getRows().queueTask(1, () -> {
                 if (reply.hasNextPosition()) {
-                    scanPage(shard, scan.toBuilder().setAfterPosition(reply.getNextPosition()).build(), onWages, onScanned);
+                    scanPage(
+                            shard,
+                            scan.toBuilder()
+                                    .setAfterPosition(reply.getNextPosition())
+                                    .build(),
+                            onWages,
+                            onScanned);
                 } else {
                     onScanned.run();
                 }
