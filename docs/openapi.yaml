@@ -1877,11 +1877,12 @@ components:
         kind:
           description: >-
             `repeated_wage`: an earlier row pays this wage to this destination. `changed_run`: the key is new to a run that has
-            others, or with `add_rows` belongs to another run. `respelled_key`: an earlier row has this destination and another spelling of this key. `cancelled_run`: an open
+            others, or with `add_rows` belongs to another run. `respelled_key`: an earlier row has this destination and another spelling of this key.
+            `reassigned_key`: an earlier file of the run has this key with another account. `cancelled_run`: an open
             cancelled run has this destination or account, or is in `corrects`, and the row corrects none of its rows. `too_late`: the row corrects a wage that is paid or
             may still be. Only `too_late` cannot be confirmed.
           type: string
-          enum: [repeated_wage, changed_run, respelled_key, cancelled_run, too_late]
+          enum: [repeated_wage, changed_run, respelled_key, reassigned_key, cancelled_run, too_late]
         row_index: {$ref: '#/components/schemas/Count'}
         idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
         account_id: {$ref: '#/components/schemas/AccountId'}

@@ -92,6 +92,17 @@ For the last, regular runs now collide at any amount only if the account or the 
 
 The first limit on open requests counted queued rows. A large admission queues only one page at a time, so that bounded nothing. It now counts the requests' bytes.
 
+### A second model's four double payments
+
+Each trusted something that was not an exact match. None needed a confirmation.
+
+| Steps | Wrong assumption | Rule now | Rejected |
+|---|---|---|---|
+| Two versions of one payroll are cancelled, and one is partly paid. The correction names both, as the refusal had advised. | The first named run with the account stands for all of them. | Every other version of the wage is looked up too, and must be stopped. The row counts as the correction of each. | Matching one row in each run, which is ambiguous once a first correction has changed the amounts |
+| The keys are row numbers, `pay` is killed, and the next export has another order and other amounts. | A key that the run knows is the same row. | The finding `reassigned_key` | `changed_run`, which is ignored for a run without a declared file; `repeated_wage`, which an option waives |
+| A killed correction is finished without its run, so its payouts have no `replaces`. A further correction follows. | A claim's link is its payout's link. | A file without a run inherits no link, and a rival counts as linked only if every file that has its key links it. | Asking the account's shard whether the rival has a payout, which can be stored afterward |
+| After an upgrade, a second correction names the stopped keys in the column `replaces`. | An explicit link needs fewer checks than a match. | Both kinds name an original, and get the same checks. | |
+
 ## Cost
 
 These runs used one shard, with all its processes on 4 cores of a machine whose load average was about 200. So they overstate every cost, and only their ratios carry over.

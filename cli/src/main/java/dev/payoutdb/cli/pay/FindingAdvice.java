@@ -65,6 +65,8 @@ final class FindingAdvice {
                         : "To finish or check an earlier file, pay it with its first keys and run ID. If the wages are new, state each run's --period and --run-type.";
             case CHANGED_RUN ->
                 "If a spreadsheet has rewritten the IDs, pay the original file. If the rows are new, pass --add-rows. Remove a row whose key belongs to another run.";
+            case REASSIGNED_KEY ->
+                "Workers who are paid already could be paid again under another row's key. Pay the original file, or cancel the run and correct it with --corrects.";
             case RESPELLED_KEY ->
                 "A spreadsheet may have rewritten the keys or the account IDs, so pay the original file. If the rows are new, pass --allow-similar-keys.";
             case CANCELLED_RUN ->

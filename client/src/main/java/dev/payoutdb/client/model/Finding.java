@@ -29,6 +29,8 @@ public record Finding(
         CANCELLED_RUN,
         /** The row corrects a wage that is paid, or may still be. It cannot be confirmed. */
         TOO_LATE,
+        /** An earlier file of the run has this key with another account. */
+        REASSIGNED_KEY,
         /** A kind that this SDK does not know. */
         @JsonEnumDefaultValue
         OTHER;

@@ -42,6 +42,9 @@ public final class PayFileTexts {
                         ? "%s belongs to the pay run %s, so this run can neither count nor cancel it. Remove the row."
                                 .formatted(key, finding.getEarlierPayRunId())
                         : "%s is new to a pay run that already has other keys.".formatted(key);
+            case REASSIGNED_KEY ->
+                "%s is the key of the account %s in an earlier file of this pay run, so the rows may be renumbered."
+                        .formatted(key, finding.getEarlier().getAccountId());
             case RESPELLED_KEY ->
                 "%s has the destination, and another spelling of the key, of %s.".formatted(key, earlier);
             case CANCELLED_RUN ->

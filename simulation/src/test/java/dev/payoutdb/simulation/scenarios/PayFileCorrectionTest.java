@@ -224,6 +224,49 @@ class PayFileCorrectionTest extends PayFileScenario {
     }
 
     @Test
+    void refusesACorrectionOfTwoRunsIfEitherHasPaidTheWage() {
+        startPayroll(1);
+        admit(declareRun("second"), ANN.withAmount(7), BOB.withAmount(7));
+        cancelPartlyPaidRun("first", ANN, BOB);
+        cancelRun("second");
+
+        assertFindings(tryPay(declareCorrection("final", "second").addCorrects("first"), ANN, BOB), Kind.TOO_LATE);
+        pay(declareCorrection("final", "second").addCorrects("first"), BOB);
+
+        assertFindings(tryPay(declareCorrection("again", "first"), BOB.withAmount(9)), Kind.CANCELLED_RUN);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void asksAboutACorrectionThatWasFinishedWithoutItsRun() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", ANN, BOB);
+        admit(declareCorrection("v2", "january"), BOB.withAmount(2));
+        closeRun("january", "v2");
+        runClient(createClient(declareRun(""), List.of(BOB.withAmount(2).createRow("", BOB.deriveKey("v2")))));
+
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void refusesARerunWhoseKeysNameOtherAccounts() {
+        startPayroll(1);
+        runClient(createClient(
+                        declareRun("january"), List.of(ANN.createRow("january", "1"), BOB.createRow("january", "2")))
+                .killAfterRows(1));
+
+        Outcome renumbered = runClient(createClient(
+                declareRun("january"),
+                List.of(
+                        BOB.withAmount(2).createRow("january", "1"),
+                        ANN.withAmount(3).createRow("january", "2"))));
+
+        assertFindings(renumbered, Kind.REASSIGNED_KEY, Kind.REASSIGNED_KEY);
+        assertPaymentCount(1, ANN);
+    }
+
+    @Test
     void correctsARowWithoutAPayoutOnce() {
         startPayroll(1);
         admit(declareRun("january"), BOB);

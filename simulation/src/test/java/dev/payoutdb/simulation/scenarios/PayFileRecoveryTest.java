@@ -173,6 +173,11 @@ class PayFileRecoveryTest extends PayFileScenario {
         advanceClocks(10 * DAY_MS);
 
         assertFindings(tryPay(declareCorrection("v3", "january"), BOB), Kind.CANCELLED_RUN);
+        assertFindings(
+                runClient(createClient(
+                        declareRun("v4"),
+                        List.of(BOB.createRow("v4", "again").withReplaces(BOB.deriveKey("january"))))),
+                Kind.CANCELLED_RUN);
     }
 
     @SeededTest

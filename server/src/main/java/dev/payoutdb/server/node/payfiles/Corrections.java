@@ -5,8 +5,11 @@ import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageClaimList;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -91,6 +94,37 @@ final class Corrections {
                 true);
     }
 
+    /**
+     * Returns the rows with the account and split of {@code claim} in the other runs of {@code payRunIds}, apart from the wages that
+     * the run of {@code match} has too. Each may be another version of the wage, so {@code claim} counts as its correction.
+     */
+    List<Match> reserveOtherVersions(WageClaim claim, Match match, List<String> payRunIds) {
+        List<Match> versions = new ArrayList<>(0);
+        if (payRunIds.size() == 1) {
+            return versions;
+        }
+        Set<String> wageKeys = new HashSet<>();
+        book.getClaims(getAccountKey(match.payRunId(), claim))
+                .getClaimsList()
+                .forEach(original -> wageKeys.add(getWageKey(original.getIdempotencyKey())));
+        for (String payRunId : payRunIds) {
+            for (WageClaim other :
+                    book.getClaims(getAccountKey(payRunId, claim)).getClaimsList()) {
+                if (wageKeys.add(getWageKey(other.getIdempotencyKey()))) {
+                    versions.add(reserveOriginal(claim, other, payRunId, false));
+                }
+            }
+        }
+        return versions;
+    }
+
+    private Match reserveOriginal(WageClaim claim, WageClaim candidate, String payRunId, boolean isGuessed) {
+        index.addPermanent(readCorrectors(candidate.getIdempotencyKey()), claim);
+        WageClaim original = index.findAdmitted(index.readManifest(candidate.getIdempotencyKey()), candidate)
+                .orElse(candidate);
+        return new Match(original, payRunId, false, isGuessed);
+    }
+
     /** Returns those of the account's {@code originals} that {@code claim} certainly means, which cannot be told apart. */
     private List<WageClaim> selectCandidates(WageClaim claim, String payRunId, List<WageClaim> originals) {
         if (originals.size() == 1) {
@@ -113,14 +147,10 @@ final class Corrections {
     private Optional<Match> reserveFirst(
             WageClaim claim, List<WageClaim> candidates, String payRunId, boolean isGuessed) {
         for (WageClaim candidate : candidates) {
-            Claims correctors = readCorrectors(candidate.getIdempotencyKey());
-            if (correctors.live().stream()
+            if (readCorrectors(candidate.getIdempotencyKey()).live().stream()
                     .noneMatch(other -> other.getFileNumber() == claim.getFileNumber()
                             && !other.getIdempotencyKey().equals(claim.getIdempotencyKey()))) {
-                index.addPermanent(correctors, claim);
-                WageClaim original = index.findAdmitted(index.readManifest(candidate.getIdempotencyKey()), candidate)
-                        .orElse(candidate);
-                return Optional.of(new Match(original, payRunId, false, isGuessed));
+                return Optional.of(reserveOriginal(claim, candidate, payRunId, isGuessed));
             }
         }
         return Optional.empty();

@@ -158,7 +158,7 @@ final class FileSeal {
                     .toList();
             List<Question> questions = new ArrayList<>();
             for (RowCheck check : checks) {
-                check.createChainLookup().ifPresent(lookup -> questions.add(new Question(lookup, check::receiveChain)));
+                questions.addAll(check.createChainQuestions());
                 book.getRows().allowCommit();
             }
             askShards(questions, () -> comparePage(checks));

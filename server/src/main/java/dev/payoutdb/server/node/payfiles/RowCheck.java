@@ -17,12 +17,15 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Candidates;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import dev.payoutdb.server.node.payfiles.Corrections.Match;
+import dev.payoutdb.server.node.payfiles.WageClient.Question;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -57,6 +60,12 @@ final class RowCheck {
     private WageClaim claim;
     private @Nullable Match match;
 
+    /** The stopped row of a cancelled run that this row pays, by a match or by its own {@code replaces}. */
+    private @Nullable WageClaim original;
+
+    /** The rows of the other corrected runs that may be the same wage, each with the answer of the account's shard. */
+    private final Map<Match, WageReply.Result> otherVersions = new LinkedHashMap<>(0);
+
     /** The row's chain of replacements, and the runs whose rows at its destination it has accounted for. */
     private Set<String> chainKeys = Set.of();
 
@@ -83,8 +92,28 @@ final class RowCheck {
         return attempt.getFile().getDeclaration();
     }
 
-    /** Returns the question about the payout that the row replaces, if it replaces one. */
-    Optional<Lookup> createChainLookup() {
+    /** Returns the questions about the payouts whose wage the row replaces. */
+    List<Question> createChainQuestions() {
+        Lookup lookup = createChainLookup().orElse(null);
+        if (lookup == null) {
+            return List.of();
+        }
+        List<Question> questions = new ArrayList<>(List.of(new Question(lookup, this::receiveChain)));
+        if (match != null) {
+            for (Match version : home.corrections()
+                    .reserveOtherVersions(claim, match, getDeclaration().getCorrectsList())) {
+                questions.add(new Question(
+                        lookup.toBuilder()
+                                .setIdempotencyKey(version.getChainKey())
+                                .setPayRunId(version.payRunId())
+                                .build(),
+                        result -> otherVersions.put(version, result)));
+            }
+        }
+        return questions;
+    }
+
+    private Optional<Lookup> createChainLookup() {
         if ((row.getReplaces().isEmpty() && getDeclaration().getCorrectsCount() == 0)
                 || attempt.getRun().hasCancelledBy()
                 || index.findAdmittedInRun(
@@ -115,7 +144,7 @@ final class RowCheck {
                 .build());
     }
 
-    void receiveChain(WageReply.Result result) {
+    private void receiveChain(WageReply.Result result) {
         List<Wage> chain = result.getChainList();
         chainKeys = new HashSet<>(Lists.transform(chain, wage -> wage.getClaim().getIdempotencyKey()));
         if (match == null) {
@@ -128,6 +157,16 @@ final class RowCheck {
             exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
             exemptRunIds.remove("");
             findRivalCorrections(row.getReplaces());
+            if (!claim.getIsRejected()
+                    && book.getRun(chain.getLast().getPayRunId()).hasCancelledBy()) {
+                Wage last = chain.getLast();
+                setOriginal(
+                        index.streamRunClaims(
+                                        index.readManifest(last.getClaim().getIdempotencyKey()), last.getPayRunId())
+                                .findFirst()
+                                .orElse(last.getClaim()),
+                        last.getPayRunId());
+            }
         } else if (result.getFound() || !match.isGuessed()) {
             chainKeys.add(match.original().getIdempotencyKey());
             if (Stream.concat(Stream.of(match.original()), chain.stream().map(Wage::getClaim))
@@ -140,14 +179,7 @@ final class RowCheck {
                     .build();
             linkCorrection(match, result);
             findRivalCorrections(originalKey);
-            StoredRunFiles corrected = book.getRun(match.payRunId());
-            if ((corrected.getHasImportedClosure() || corrected.getHasUnlistedKeys()) && !hasFinding(Kind.TOO_LATE)) {
-                addFinding(
-                        Kind.CANCELLED_RUN,
-                        match.original(),
-                        match.payRunId(),
-                        "A correction that the cluster has no record of may have paid this wage.");
-            }
+            setOriginal(match.original(), match.payRunId());
         }
         if (result.hasUnlinkedPayout() && getDeclaration().getCorrectsCount() > 0 && !hasFinding(Kind.TOO_LATE)) {
             addFinding(
@@ -156,6 +188,51 @@ final class RowCheck {
                     "",
                     "That payout was rebuilt from the bank's receipt, and may have paid this wage. Pay its file again under its own ID, which sends nothing.");
         }
+    }
+
+    private void setOriginal(WageClaim stopped, String payRunId) {
+        original = stopped;
+        StoredRunFiles corrected = book.getRun(payRunId);
+        if ((corrected.getHasImportedClosure() || corrected.getHasUnlistedKeys()) && !hasFinding(Kind.TOO_LATE)) {
+            addFinding(
+                    Kind.CANCELLED_RUN,
+                    stopped,
+                    payRunId,
+                    "A correction that the cluster has no record of may have paid this wage.");
+        }
+    }
+
+    /** Adds a finding unless the wage of {@code version} is unpaid, and only a correction can still pay it. */
+    private void checkStopped(Match version, WageReply.Result result) {
+        if (result.getFound()) {
+            Wage last = result.getChainList().getLast();
+            if (!result.getRefusal().isEmpty()) {
+                addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
+            }
+            return;
+        }
+        if (!result.getIsRunCancelled()) {
+            addFinding(
+                    Kind.TOO_LATE,
+                    version.original(),
+                    version.payRunId(),
+                    "The account's shard lacks the run's cancellation. Cancel the run again.");
+        }
+        // The key is unused, so a file of any run that is not cancelled can still pay it.
+        addCollision(
+                Kind.CANCELLED_RUN,
+                selectCounted(index.readManifest(version.original().getIdempotencyKey()).live().stream()
+                        .filter(other -> !other.getIdempotencyKey().equals(row.getIdempotencyKey())
+                                && !book.getRun(book.getPayRunId(other)).hasCancelledBy())));
+    }
+
+    private void checkOtherVersions() {
+        otherVersions.forEach((version, result) -> {
+            if (!chainKeys.contains(version.getChainKey())) {
+                checkStopped(version, result);
+                findRivalCorrections(version.original().getIdempotencyKey());
+            }
+        });
     }
 
     private void linkCorrection(Match found, WageReply.Result result) {
@@ -167,28 +244,11 @@ final class RowCheck {
                     .build();
             return;
         }
-        if (!result.getFound()) {
-            if (!result.getIsRunCancelled()) {
-                addFinding(
-                        Kind.TOO_LATE,
-                        found.original(),
-                        found.payRunId(),
-                        "The account's shard lacks the run's cancellation. Cancel the run again.");
-            }
-            // The key is unused, so a file of any run that is not cancelled can still pay it.
-            addCollision(
-                    Kind.CANCELLED_RUN,
-                    selectCounted(index.readManifest(found.original().getIdempotencyKey()).live().stream()
-                            .filter(other -> !other.getIdempotencyKey().equals(row.getIdempotencyKey())
-                                    && !book.getRun(book.getPayRunId(other)).hasCancelledBy())));
-            return;
+        checkStopped(found, result);
+        if (result.getFound()) {
+            String replaces = result.getChainList().getLast().getClaim().getIdempotencyKey();
+            claim = claim.toBuilder().setReplaces(replaces).setIsMatched(true).build();
         }
-        Wage last = result.getChainList().getLast();
-        if (!result.getRefusal().isEmpty()) {
-            addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
-        }
-        String replaces = last.getClaim().getIdempotencyKey();
-        claim = claim.toBuilder().setReplaces(replaces).setIsMatched(true).build();
     }
 
     /**
@@ -203,12 +263,18 @@ final class RowCheck {
                         .streamCorrectors(originalKey)
                         .filter(rival -> !rival.getIdempotencyKey().equals(row.getIdempotencyKey())
                                 && !chainKeys.contains(rival.getIdempotencyKey()))
-                        .filter(rival ->
-                                !(isLinked && book.isAdmitted(rival) && chainKeys.contains(rival.getReplaces())))));
+                        .filter(rival -> !(isLinked && book.isAdmitted(rival) && isLinkedInEveryFile(rival)))));
+    }
+
+    /** Any file that has the key of {@code rival} may have stored its payout. */
+    private boolean isLinkedInEveryFile(WageClaim rival) {
+        return index.readManifest(rival.getIdempotencyKey()).live().stream()
+                .allMatch(other -> chainKeys.contains(other.getReplaces()));
     }
 
     /** Compares the row with the index, and adds its claims. */
     void compareAndClaim() {
+        checkOtherVersions();
         String payRunId = getDeclaration().getPayRunId();
         Claims manifest = index.readManifest(row.getIdempotencyKey());
         List<WageClaim> sameKeyClaims = selectCounted(manifest.live().stream());
@@ -278,8 +344,18 @@ final class RowCheck {
                                     !isOwn(other) && !book.getPayRunId(other).isEmpty())
                             .toList());
         }
+        String payRunId = getDeclaration().getPayRunId();
+        if (attempt.getFile().getOrigin() == Origin.DECLARED && !payRunId.isEmpty()) {
+            addCollision(
+                    Kind.REASSIGNED_KEY,
+                    index.streamRunClaims(manifest, payRunId)
+                            .filter(other -> !other.getAccountId().equals(row.getAccountId()))
+                            .toList());
+        }
         if (chainKeys.isEmpty()) {
+            // A router asks for the link of a payout only if that has a run.
             index.findAdmitted(manifest, row)
+                    .filter(_ -> !payRunId.isEmpty())
                     .ifPresent(other -> claim = claim.toBuilder()
                             .setReplaces(other.getReplaces())
                             .setIsMatched(other.getIsMatched())
@@ -315,10 +391,10 @@ final class RowCheck {
 
     /** A correction of a release before 0.7.0, or one whose file is lost, may be known only as a later payout to the destination. */
     private void findUnlinkedCorrection(Candidates candidates) {
-        if (match == null || hasFinding(Kind.TOO_LATE)) {
+        if (original == null || hasFinding(Kind.TOO_LATE)) {
             return;
         }
-        long originalAtMs = book.getFile(match.original()).getReleasedAtMs();
+        long originalAtMs = book.getFile(original).getReleasedAtMs();
         addCollision(
                 Kind.CANCELLED_RUN,
                 candidates.listClaims().stream()
