@@ -154,6 +154,8 @@ public final class Simulation {
     private void run() {
         if (random.nextBoolean()) {
             cluster.getBank().stateOriginEcho(true);
+        } else {
+            cluster.getBank().omitReturnsFromLookups();
         }
         cluster.healAll();
         routine.setResolving(random.drawChance(0.3));

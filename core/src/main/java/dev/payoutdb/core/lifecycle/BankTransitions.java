@@ -259,6 +259,7 @@ final class BankTransitions {
                         StoredReturn.newBuilder()
                                 .setReceiptId(entry.getReceiptId())
                                 .setCode(entry.getCode())
+                                .setLogCursor(entry.getLogCursor())
                                 .setRecordedAtMs(reading.timestampMs())
                                 .setRecordedAfterUpgrade(reading.isPayoutOfEarlierRules())
                                 .build()))

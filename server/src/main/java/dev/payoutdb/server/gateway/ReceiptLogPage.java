@@ -64,7 +64,7 @@ final class ReceiptLogPage {
                             ? receipt.toBuilder()
                                     .setKeylessOrdinal(keylessOrdinal)
                                     .build()
-                            : receipt);
+                            : locateReturn(receipt, start));
             lastKeylessEndOffset =
                     isKeyless ? start.getProviderOffset() + numberedReceipts.size() : lastKeylessEndOffset;
         }
@@ -90,6 +90,19 @@ final class ReceiptLogPage {
                                 ? start.getLastReceiptId()
                                 : receipts.getLast().getReceiptId())
                 .build();
+    }
+
+    /** Gives a return the cursor of its page, from which a shard can find it again. */
+    private static Receipt locateReturn(Receipt receipt, ReceiptLogCursor start) {
+        return receipt.getReturnedReceiptId().isEmpty()
+                ? receipt
+                : receipt.toBuilder()
+                        .setLogCursor(start.toBuilder()
+                                .setOffset(start.getProviderOffset())
+                                .clearLastReceiptId()
+                                .build()
+                                .toByteString())
+                        .build();
     }
 
     ReceiptLogCursor getEnd() {

@@ -188,7 +188,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private void becomeActive(Runnable onActive) {
         recovery.transitionTo(Phase.FENCING);
         context.listen(scope, appender);
-        outbox.start(reconciler.createLogReader());
+        outbox.start(reconciler.createLogReader(), reconciler.getFailureChecker());
         reconciler.start(
                 Stream.concat(quorum.getLinks().stream().map(WitnessLink::getName), context.getPeerNodes().stream())
                         .toList(),

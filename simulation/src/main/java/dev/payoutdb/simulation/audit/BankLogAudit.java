@@ -1,9 +1,12 @@
 package dev.payoutdb.simulation.audit;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
+import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
+import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.history.CommittedRecord;
@@ -26,7 +29,7 @@ public final class BankLogAudit {
         bank = cluster.getBank();
     }
 
-    /** Verifies that a bank which has kept its lag bound caused no finding of a missing receipt, except by an unreadable key or a sandbox. */
+    /** Verifies that a bank which has kept its lag bound caused no finding of a missing receipt or a deleted return, except by an unreadable key or a sandbox. */
     public void verifyNoFalseAlarm() {
         for (int shard : cluster.getShards()) {
             for (String key : listMissingKeys(shard)) {
@@ -36,12 +39,20 @@ public final class BankLogAudit {
                         "The bank has shown key=%s in time",
                         key);
             }
+            for (String key : listKeysWithDeletedReturns(shard)) {
+                verify(
+                        bank.isReceiptInvalid(key),
+                        "false-deleted-return",
+                        "The bank still shows the return of key=%s",
+                        key);
+            }
         }
     }
 
-    /** Makes the bank omit a new receipt of {@code shard} from its log and change another, and verifies that both are reported. */
+    /** Makes the bank omit a new receipt of {@code shard} from its log, change another and delete a return, and verifies that each is reported. */
     public void verifyFaultsAreReported(int shard) {
         long deadlineMs = getNowMs() + REPORT_TIMEOUT_MS;
+        String returnedKey = audit.payProbe(shard, deadlineMs);
         String changedKey = audit.payProbe(shard, deadlineMs);
         bank.addSendObserver((_, payout) -> bank.omitFromLog(payout.getIdempotencyKey()));
         String unloggedKey = audit.payProbe(shard, deadlineMs);
@@ -61,6 +72,30 @@ public final class BankLogAudit {
                 deadlineMs,
                 "changed-entry-unreported",
                 changedKey);
+        if (!requireNonNull(bank.findReceipt(returnedKey)).getDeclined()) {
+            verifyDeletedReturnIsReported(shard, returnedKey, deadlineMs);
+        }
+    }
+
+    private void verifyDeletedReturnIsReported(int shard, String key, long deadlineMs) {
+        bank.returnPayout(key, "R06");
+        waitUntil(
+                () -> streamRecords(shard)
+                        .anyMatch(record ->
+                                record.getPayoutReturn().getIdempotencyKey().equals(key)),
+                deadlineMs,
+                "return-unread",
+                key);
+        bank.deleteReturn(key);
+        waitUntil(() -> listKeysWithDeletedReturns(shard).contains(key), deadlineMs, "deleted-return-unreported", key);
+    }
+
+    private List<String> listKeysWithDeletedReturns(int shard) {
+        return streamRecords(shard)
+                .flatMap(record -> record.getOutcome().getConflictsList().stream())
+                .filter(conflict -> conflict.getInvalidResult().equals(ReceiptConflicts.DELETED_RESULT))
+                .map(ConflictingReceipt::getIdempotencyKey)
+                .toList();
     }
 
     private void waitUntil(BooleanSupplier isReported, long deadlineMs, String rule, String key) {

@@ -45,6 +45,7 @@ public final class SimulatedBank {
     private final Set<String> foreignKeys = new HashSet<>();
     private final Map<String, Long> hiddenUntilMsByKey = new HashMap<>();
     private final Set<String> keysWithVisibleReturns = new HashSet<>();
+    private final Set<String> keysWithDeletedReturns = new HashSet<>();
     private final Set<String> unloggedKeys = new HashSet<>();
     private final Map<String, UnaryOperator<Receipt>> entryChangesByKey = new HashMap<>();
     private final Set<String> lostKeys = new HashSet<>();
@@ -81,6 +82,7 @@ public final class SimulatedBank {
     private int inFlightRequestCount;
     private boolean cursorsExpired;
     private boolean listsNewestFirst;
+    private boolean lookupsOmitReturns;
     private boolean statesOriginEcho;
     private boolean dropsOrigins;
     private BankProvider.@Nullable ReadResult lookupOverride;
@@ -145,6 +147,17 @@ public final class SimulatedBank {
     public void changeEntries(String idempotencyKey, UnaryOperator<Receipt> change) {
         world.trace().recordEvent("fault.changed-entry", idempotencyKey);
         entryChangesByKey.put(idempotencyKey, change);
+    }
+
+    /** Removes the return of {@code idempotencyKey} from lookups and from the log. */
+    public void deleteReturn(String idempotencyKey) {
+        world.trace().recordEvent("fault.deleted-return", idempotencyKey);
+        keysWithDeletedReturns.add(idempotencyKey);
+    }
+
+    /** Makes only the log list returns. */
+    public void omitReturnsFromLookups() {
+        lookupsOmitReturns = true;
     }
 
     /** Makes the log begin with its newest entry, and each cursor lead to older ones. */
@@ -531,7 +544,8 @@ public final class SimulatedBank {
         List<Receipt> receipts = idempotencyKeys.stream()
                 .distinct()
                 .flatMap(key -> Stream.concat(
-                        Stream.ofNullable(arrivalsByKey.get(key)), Stream.ofNullable(returnsByKey.get(key))))
+                        Stream.ofNullable(arrivalsByKey.get(key)),
+                        Stream.ofNullable(lookupsOmitReturns ? null : returnsByKey.get(key))))
                 .filter(arrival -> isVisible(arrival) && !(omitsHidden && isHidden(arrival)))
                 .map(this::readReceipt)
                 .toList();
@@ -621,6 +635,10 @@ public final class SimulatedBank {
 
     private boolean isHidden(Arrival arrival) {
         String key = arrival.receipt().getIdempotencyKey();
+        if (keysWithDeletedReturns.contains(key)
+                && !arrival.receipt().getReturnedReceiptId().isEmpty()) {
+            return true;
+        }
         return world.scheduler().getNowMs() < hiddenUntilMsByKey.getOrDefault(key, Long.MIN_VALUE)
                 && (arrival.receipt().getReturnedReceiptId().isEmpty() || !keysWithVisibleReturns.contains(key));
     }

@@ -1,8 +1,12 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static dev.payoutdb.testsupport.SetUp.computeSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ConflictSettlement;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
@@ -11,6 +15,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
+import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
@@ -22,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bank's log is out of order, lacks a receipt, or changes an entry. The bank fails a test at a key's second arrival. */
 class BankLogCheckTest extends ForcedScenario {
@@ -264,18 +268,9 @@ class BankLogCheckTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A lookup need not list returns, so their absence proves nothing",
-            withExceptions = AssertionError.class)
     void reportsAReturnThatTheBankDeletes() {
-        String key = computeSetUp(() -> {
-            start(SEED, createConfig());
-            String returnedKey = payEarlierPayouts().get(3);
-            bank.returnPayout(returnedKey, "R06");
-            awaitState(returnedKey, PayoutState.DECLINED);
-            cluster.runFor(CHECK_MS);
-            return returnedKey;
-        });
+        start(SEED, createConfig());
+        String key = returnPayment(true);
         Receipt payment = bank.findReceipt(key);
 
         bank.changeEntries(key, _ -> payment);
@@ -283,6 +278,140 @@ class BankLogCheckTest extends ForcedScenario {
 
         assertThat(readPayout(key).getConflictOpen() || listMissingKeys().contains(key))
                 .isTrue();
+    }
+
+    /** Returns the key of a returned payout, whose return is on a late page of the log. */
+    private String returnPayment(boolean lookupsListReturns) {
+        if (!lookupsListReturns) {
+            bank.omitReturnsFromLookups();
+        }
+        String key = payEarlierPayouts().get(3);
+        bank.returnPayout(key, "R06");
+        awaitState(key, PayoutState.DECLINED);
+        cluster.runFor(CHECK_MS);
+        return key;
+    }
+
+    private String reissuePayout(String key) {
+        return write(createSession(), Reissues.createRequest(readPayout(key)));
+    }
+
+    /** Without the rereading, only the replacement makes the shard ask the bank. */
+    private void startWithoutRereading() {
+        start(SEED, createConfig().set(Setting.RETURN_PERIOD_MS, 0));
+    }
+
+    private void assertReplacementIsStopped(String key, String replacementKey) {
+        cluster.runFor(2 * CHECK_MS);
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+        assertThat(readPayout(key).getConflictOpen()).isTrue();
+        assertThat(readPayout(replacementKey).getState()).isNotEqualTo(PayoutState.PENDING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsNoReplacementForADeletedReturn(boolean lookupsListReturns) {
+        startWithoutRereading();
+        String key = returnPayment(lookupsListReturns);
+
+        bank.deleteReturn(key);
+
+        assertReplacementIsStopped(key, reissuePayout(key));
+    }
+
+    @SeededTest
+    void sendsNoReplacementThatWaitedForAFailoverWhileItsReturnWasDeleted(long seed) {
+        start(seed, createConfig().set(Setting.RETURN_PERIOD_MS, 0));
+        String key = returnPayment(seed % 2 == 0);
+        bank.deleteReturn(key);
+        PayoutRequest replacement = Reissues.createRequest(readPayout(key));
+
+        awaitPromotionAfter(() -> {
+            firstPrimary.destroy();
+            sendWrite(createSession(), replacement);
+        });
+
+        cluster.runFor(2 * CHECK_MS);
+        assertThat(bank.findReceipt(replacement.getIdempotencyKey())).isNull();
+    }
+
+    @Test
+    void paysTheWageOnceAnOperatorHasConfirmedThatADeletedReturnStands() {
+        start(SEED, createConfig());
+        String key = returnPayment(false);
+        bank.deleteReturn(key);
+        String replacementKey = reissuePayout(key);
+        assertReplacementIsStopped(key, replacementKey);
+
+        OperatorAction.Builder settlement = OperatorAction.newBuilder()
+                .setAttribution(Attribution.newBuilder().setActor("operator").setReason("The return stands"))
+                .setSettleConflict(ConflictSettlement.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setExpectedVersion(readPayout(key).getVersion())
+                        .setReceiptsReversed(true));
+        this.<Result<AdminReply>>awaitResult(onResult -> operator.requestAction(0, settlement, onResult));
+        cluster.runFor(CHECK_MS);
+
+        awaitState(reissuePayout(replacementKey), PayoutState.PAID);
+        assertThat(readPayout(key).getConflictOpen()).isFalse();
+    }
+
+    @Test
+    void sendsNoSecondReplacementIfTheFirstReturnOfItsChainIsDeleted() {
+        startWithoutRereading();
+        String key = returnPayment(false);
+        String replacementKey = reissuePayout(key);
+        awaitState(replacementKey, PayoutState.PAID);
+        bank.returnPayout(replacementKey, "R06");
+        awaitState(replacementKey, PayoutState.DECLINED);
+
+        bank.deleteReturn(key);
+
+        assertReplacementIsStopped(key, reissuePayout(replacementKey));
+    }
+
+    @Test
+    void sendsNoReplacementForADeclineThatTheBankHasChanged() {
+        start(SEED, createConfig().set(Setting.RETURN_PERIOD_MS, 0).setDeclineProbability(1));
+        String key = writePayout();
+        awaitState(key, PayoutState.DECLINED);
+        cluster.runFor(3 * CHECK_MS);
+
+        bank.changeEntries(
+                key, receipt -> receipt.toBuilder().setDeclined(false).build());
+
+        assertReplacementIsStopped(key, reissuePayout(key));
+    }
+
+    @Test
+    void holdsOnlyTheReplacementWhileLookupsFail() {
+        startWithoutRereading();
+        String key = returnPayment(true);
+        bank.overrideLookups(new BankProvider.ReadResult.Failed("HTTP status 500"));
+
+        String replacementKey = reissuePayout(key);
+
+        payPayouts(1);
+        cluster.runFor(CHECK_MS);
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+        bank.overrideLookups(null);
+        awaitState(replacementKey, PayoutState.PAID);
+    }
+
+    @Test
+    void confirmsAReturnThatLookupsOmitFromItsOwnPage() {
+        start(SEED, createConfig());
+        proveOrder();
+        String key = returnPayment(false);
+        List<Packet> readsFromStart =
+                recordPackets(packet -> packet.envelope().getReceiptRead().hasScan()
+                        && packet.envelope().getReceiptRead().getCursor().isEmpty());
+
+        cluster.runFor(2 * CHECK_MS);
+        awaitState(reissuePayout(key), PayoutState.PAID);
+
+        assertThat(readPayout(key).getConflictOpen()).isFalse();
+        assertThat(readsFromStart).isEmpty();
     }
 
     @Test

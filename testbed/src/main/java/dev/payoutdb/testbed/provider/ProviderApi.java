@@ -293,10 +293,13 @@ final class ProviderApi {
         return log.readRange(firstIndex, endIndex - firstIndex).reversed();
     }
 
-    /** Shows the payment of {@code changed_key} as declined, under its own ID. */
+    /** Shows the payment of {@code changed_key} as declined, under its own ID, and omits the return of {@code deleted_return_key}. */
     private static List<LoggedReceipt> changeResults(List<LoggedReceipt> receipts, ProviderSettings settings) {
         return Lists.transform(
-                receipts,
+                receipts.stream()
+                        .filter(receipt -> !(receipt.result() instanceof ReceiptResult.Returned
+                                && receipt.payout().getIdempotencyKey().equals(settings.deletedReturnKey())))
+                        .toList(),
                 receipt -> receipt.result() instanceof ReceiptResult.Paid
                                 && receipt.payout().getIdempotencyKey().equals(settings.changedKey())
                         ? new LoggedReceipt(

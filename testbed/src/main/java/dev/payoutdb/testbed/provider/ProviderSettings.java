@@ -36,13 +36,14 @@ public record ProviderSettings(
         boolean listsNewestFirst,
         String unloggedKey,
         String changedKey,
+        String deletedReturnKey,
         int outageStatus,
         String bankAccountId,
         boolean servesSandbox,
         boolean echoesOrigin) {
 
     public static final ProviderSettings DEFAULTS = new ProviderSettings(
-            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", 0, "", false, false);
+            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", "", 0, "", false, false);
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -47,6 +47,7 @@ public final class Outbox implements StateListener {
     private final CommitLog commitLog;
     private final ShardState state;
     private final SendQueue queue;
+    private final ReplacementGate replacements;
     private final Supplier<String> providerInForce;
 
     private final Pullers pullers;
@@ -78,8 +79,12 @@ public final class Outbox implements StateListener {
         pullers = new Pullers(context, this::recordAcceptance);
         refusals = new RefusalVerifier(
                 context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard::recordRefusal);
+        replacements = new ReplacementGate(state, scope, context::getMonotonicMs, this::sendReplacements);
         queue = new SendQueue(
-                state, new RetainedRows(context.environment().loop(), scope, state), context::getWallClockMs);
+                state,
+                new RetainedRows(context.environment().loop(), scope, state),
+                replacements,
+                context::getWallClockMs);
     }
 
     RefusalVerifier getRefusals() {
@@ -95,7 +100,8 @@ public final class Outbox implements StateListener {
         scope.repeat(EXPIRY_INTERVAL_MS, this::expirePulls);
     }
 
-    public void start(OutageGuard.LogReader logReader) {
+    public void start(OutageGuard.LogReader logReader, ReplacementGate.FailureChecker failureChecker) {
+        replacements.setChecker(failureChecker);
         outageGuard.start(scope, logReader);
         started = true;
         wasPaused = state.getHeader().getOutboxPaused();
@@ -195,6 +201,11 @@ public final class Outbox implements StateListener {
         if (!state.getHeader().getOutboxPaused()) {
             queue.offerUnapplied(heldPayouts, this::appendBatches);
         }
+    }
+
+    private void sendReplacements(List<String> confirmedKeys) {
+        queue.addConfirmedReplacements(confirmedKeys);
+        servePulls();
     }
 
     private void servePulls() {

@@ -32,6 +32,7 @@ final class SendQueue implements StateListener {
 
     private final ShardState state;
     private final RetainedRows rows;
+    private final ReplacementGate replacements;
     private final Deque<IndexEntry> fresh = new ArrayDeque<>();
 
     private final IsolationQueue isolated = new IsolationQueue();
@@ -53,7 +54,8 @@ final class SendQueue implements StateListener {
     /** The last commit position of {@link #fresh} that was read ahead. */
     private long freshReadPosition;
 
-    SendQueue(ShardState state, RetainedRows rows, LongSupplier wallClockMs) {
+    SendQueue(ShardState state, RetainedRows rows, ReplacementGate replacements, LongSupplier wallClockMs) {
+        this.replacements = replacements;
         this.wallClockMs = wallClockMs;
         this.state = state;
         this.rows = rows;
@@ -109,9 +111,17 @@ final class SendQueue implements StateListener {
 
     /** Offers {@code payouts} to the batches that {@code appendBatches} reserves. Applying a batch admits only the sendable ones. */
     void offerUnapplied(List<UnappliedPayout> payouts, Runnable appendBatches) {
-        unapplied.addAll(payouts);
+        // A replacement passes the gate once it is applied.
+        payouts.stream().filter(payout -> !payout.isReplacement()).forEach(unapplied::add);
         appendBatches.run();
         unapplied.clear();
+    }
+
+    /** Makes the replacements {@code keys} the next payouts, so that their confirmation does not expire behind others. */
+    void addConfirmedReplacements(List<String> keys) {
+        keys.reversed()
+                .forEach(key ->
+                        fresh.addFirst(new IndexEntry(state.getPayoutView(key).getCommitPosition(), key)));
     }
 
     boolean hasIsolatedPayouts() {
@@ -226,7 +236,7 @@ final class SendQueue implements StateListener {
     }
 
     private void reservePayout(List<String> keys, String key, StoredPayoutOrBuilder payout) {
-        if (PayoutRules.isSendable(payout) && reservedKeys.add(key)) {
+        if (PayoutRules.isSendable(payout) && replacements.takePermit(payout) && reservedKeys.add(key)) {
             batchBytes += payout.getBody().size();
             keys.add(key);
         }

@@ -143,7 +143,13 @@ final class ReceiptLogScans {
             return new ProviderLog(
                     new StablePrefix(),
                     new LoggedReceiptCheck(context, scope, commitLog, reader, receipts, provider),
-                    new ReceiptRereader(context, reader, verifier, receipts, provider));
+                    new ReceiptRereader(
+                            context,
+                            reader,
+                            verifier,
+                            new FailureCheck(context, commitLog, reader, verifier),
+                            receipts,
+                            provider));
         });
     }
 

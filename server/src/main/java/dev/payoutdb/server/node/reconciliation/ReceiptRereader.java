@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import dev.payoutdb.core.proto.KeyList;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogProgress;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.topology.Setting;
@@ -10,6 +11,7 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.store.ChangeIndex;
 import dev.payoutdb.server.node.state.store.CreationTimeIndex;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -17,7 +19,8 @@ import java.util.stream.Collectors;
 
 /**
  * Looks up the receipts of the return period again and again, 1,000 at a time, because a bank may change or delete an entry
- * instead of appending a return. A changed one is verified like a new one, and a deleted one becomes a finding. See
+ * instead of appending a return. A changed one is verified like a new one, and a deleted one becomes a finding. A return that
+ * the lookup lacks goes to the {@link FailureCheck}. See
  * journal/bank-log-checks.md.
  */
 final class ReceiptRereader {
@@ -36,6 +39,7 @@ final class ReceiptRereader {
     private final ShardContext context;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
+    private final FailureCheck failureCheck;
     private final StoredReceipts storedReceipts;
     private final String provider;
     private final ShardState state;
@@ -58,11 +62,13 @@ final class ReceiptRereader {
             ShardContext context,
             ReceiptReader reader,
             ReceiptVerifier verifier,
+            FailureCheck failureCheck,
             StoredReceipts storedReceipts,
             String provider) {
         this.context = context;
         this.reader = reader;
         this.verifier = verifier;
+        this.failureCheck = failureCheck;
         this.storedReceipts = storedReceipts;
         this.provider = provider;
         state = context.getState();
@@ -133,15 +139,29 @@ final class ReceiptRereader {
         KeyList.Builder keys = KeyList.newBuilder().setMergeable(true);
         expectedReceipts.stream().map(StoredReceipt::idempotencyKey).distinct().forEach(keys::addIdempotencyKeys);
         Set<String> missingKeys = new HashSet<>(keys.getIdempotencyKeysList());
+        Set<String> unlistedReturnKeys = expectedReceipts.stream()
+                .filter(StoredReceipt::reliesOnReturn)
+                .map(StoredReceipt::idempotencyKey)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
         reader.readProvider(
                 provider,
                 ReceiptRead.newBuilder().setLookup(keys).setIncludeBodies(true).build(),
                 receipts -> {
-                    receipts.forEach(receipt -> missingKeys.remove(receipt.getIdempotencyKey()));
+                    for (Receipt receipt : receipts) {
+                        String key = receipt.getIdempotencyKey();
+                        missingKeys.remove(key);
+                        if (unlistedReturnKeys.contains(key)
+                                && FailureCheck.isReturnOf(receipt, state.getPayoutView(key))) {
+                            unlistedReturnKeys.remove(key);
+                        }
+                    }
                     verifier.verifyLogPage(receipts);
                 },
                 isComplete -> {
-                    running = false;
+                    running = isComplete && !unlistedReturnKeys.isEmpty();
+                    if (running) {
+                        failureCheck.checkFailures(List.copyOf(unlistedReturnKeys), _ -> running = false);
+                    }
                     if (isComplete) {
                         completeLookup(
                                 expectedReceipts.stream()

@@ -12,6 +12,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.Leadership;
 import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.outbox.OutageGuard;
+import dev.payoutdb.server.node.outbox.ReplacementGate;
 import dev.payoutdb.server.node.shard.Recovery;
 import dev.payoutdb.server.node.shard.Recovery.Phase;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -47,6 +48,7 @@ public final class Reconciler implements StateListener {
     private final ReceiptVerifier verifier;
     private final StoreCrossCheck stores;
     private final ReceiptLookups lookups;
+    private final FailureCheck failureCheck;
     private final ForcedRecovery forcedRecovery;
     private final LogComparison comparison;
     private final ReceiptNotices notices;
@@ -79,6 +81,7 @@ public final class Reconciler implements StateListener {
         ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling, isGatewaySending);
         restoreDetector = new RestoreDetector(state, commitLog);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
+        failureCheck = new FailureCheck(context, commitLog, reader, verifier);
         stores = new StoreCrossCheck(context, scope, reader, verifier, digests, isGatewayPulling);
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         ReceiptLogScans scans =
@@ -147,6 +150,10 @@ public final class Reconciler implements StateListener {
 
     public OutageGuard.LogReader createLogReader() {
         return new ClusterCoverage(context, logFollower, notices);
+    }
+
+    public ReplacementGate.FailureChecker getFailureChecker() {
+        return failureCheck;
     }
 
     public void receiveNotice(String peer, Envelope request) {

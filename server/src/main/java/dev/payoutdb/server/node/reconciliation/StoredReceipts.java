@@ -25,7 +25,7 @@ final class StoredReceipts {
     private static final int SLICE_ENTRY_COUNT = 1_000;
 
     /** {@code batchPosition} is 0 if no batch of this shard caused the receipt, whose bank is then unknown. */
-    record StoredReceipt(String idempotencyKey, long batchPosition, long updatedAtMs) {}
+    record StoredReceipt(String idempotencyKey, long batchPosition, long updatedAtMs, boolean reliesOnReturn) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -75,8 +75,11 @@ final class StoredReceipts {
             if (!payout.getReceiptId().isEmpty()
                     && ChangeIndex.isCurrent(entry, payout)
                     && bank.contains(ReceiptLookups.getProvider(state, payout))) {
-                receipts.add(
-                        new StoredReceipt(entry.idempotencyKey(), payout.getBatchPosition(), payout.getUpdatedAtMs()));
+                receipts.add(new StoredReceipt(
+                        entry.idempotencyKey(),
+                        payout.getBatchPosition(),
+                        payout.getUpdatedAtMs(),
+                        FailureCheck.reliesOnReturn(payout)));
             }
         }
         return receipts;

@@ -264,7 +264,12 @@ public final class PayoutAppender implements StateListener {
                                 .setForcedLedgerEpoch(forcedLedgerEpoch)),
                 body);
         unappliedPayouts.put(
-                request.getIdempotencyKey(), new UnappliedPayout(request.getIdempotencyKey(), position, body.size()));
+                request.getIdempotencyKey(),
+                new UnappliedPayout(
+                        request.getIdempotencyKey(),
+                        position,
+                        body.size(),
+                        !request.getReplaces().isEmpty()));
         if (!request.getReplaces().isEmpty()) {
             unappliedReplacedKeys.add(request.getReplaces());
         }

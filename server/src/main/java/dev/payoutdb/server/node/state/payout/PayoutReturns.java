@@ -32,6 +32,7 @@ public final class PayoutReturns {
                 .setReceiptId(returned.getReceiptId())
                 .setReturnedReceiptId(returned.getReturnedReceiptId())
                 .setCode(returned.getCode())
+                .setLogCursor(returned.getLogCursor())
                 .setPayment(ReturnedPayment.newBuilder()
                         .setRequestHash(returned.getRequestHash())
                         .setPaymentHash(returned.getPaymentHash())

@@ -10,6 +10,9 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 
 /** Builds the log's record of a receipt that its payout cannot explain. */
 public final class ReceiptConflicts {
+    /** The {@code invalid_result} of a return that the bank no longer shows. */
+    public static final String DELETED_RESULT = "deleted";
+
     private ReceiptConflicts() {}
 
     private static String getInvalidResult(Receipt receipt) {
@@ -70,6 +73,19 @@ public final class ReceiptConflicts {
     private static String describeUndecidable(String receiptId) {
         return "receipt_id=%s cannot be compared, because this unresolved entry of release 0.3.0 has no bank numbers. Submit the payout again, and it is checked."
                 .formatted(receiptId);
+    }
+
+    /** Returns the conflict of a return that the bank no longer shows. It counts as a payment, like a dishonor. */
+    public static ConflictingReceipt createDeletedReturn(StoredPayoutOrBuilder payout) {
+        String returnId = payout.getBankReturn().getReceiptId();
+        return ConflictingReceipt.newBuilder()
+                .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
+                .setReceiptId(returnId)
+                .setInvalidResult(DELETED_RESULT)
+                .setExplanation(
+                        "The bank no longer shows receipt_id=%s, the return of receipt_id=%s. If it has withdrawn that return, the worker has the money."
+                                .formatted(returnId, payout.getReceiptId()))
+                .build();
     }
 
     /** Returns the conflict of a receipt that has an {@code invalid_reason}. */
