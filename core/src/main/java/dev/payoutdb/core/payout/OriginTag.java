@@ -56,7 +56,11 @@ public record OriginTag(String clusterHash, String requestHash, String payRunHas
     }
 
     public boolean matchesRequest(ByteString body) {
-        return requestHash.equals(abbreviateRequestHash(RequestHash.compute(body)));
+        return matchesRequestHash(RequestHash.compute(body));
+    }
+
+    boolean matchesRequestHash(ByteString hash) {
+        return requestHash.equals(abbreviateRequestHash(hash));
     }
 
     public String format() {

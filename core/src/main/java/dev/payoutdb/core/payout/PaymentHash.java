@@ -37,7 +37,7 @@ public final class PaymentHash {
      * Returns whether {@code receipt} is for the payment that {@code evidence} describes.
      *
      * @param body the payout's body, or empty if it is lost. Evidence of format version 1 has no payment hash, so without
-     *     a body only an exact echo matches it.
+     *     a body only an exact echo matches it, or one whose origin tag names its request.
      */
     public static boolean matchesReceipt(PayoutEvidence evidence, ByteString body, Receipt receipt) {
         if (!receipt.getInvalidReason().isEmpty()) {
@@ -47,7 +47,13 @@ public final class PaymentHash {
             return true;
         }
         ByteString expected = getOrCompute(evidence.getPaymentHash(), body);
-        return !expected.isEmpty() && expected.equals(getOrCompute(receipt.getPaymentHash(), receipt.getBody()));
+        if (expected.isEmpty()) {
+            return OriginTag.parse(receipt.getOrigin())
+                            .filter(tag -> tag.matchesRequestHash(evidence.getRequestHash()))
+                            .isPresent()
+                    && agreesWithEvidence(evidence, receipt);
+        }
+        return expected.equals(getOrCompute(receipt.getPaymentHash(), receipt.getBody()));
     }
 
     /**
@@ -61,12 +67,15 @@ public final class PaymentHash {
                 || matchesReceipt(evidence, body, receipt)) {
             return false;
         }
+        return receipt.getBody().isEmpty() || agreesWithEvidence(evidence, receipt);
+    }
+
+    private static boolean agreesWithEvidence(PayoutEvidence evidence, Receipt receipt) {
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), receipt.getBody());
-        return receipt.getBody().isEmpty()
-                || (echo.getAccountId().equals(evidence.getAccountId())
-                        && echo.getAmountMinor() == evidence.getAmountMinor()
-                        && Ascii.equalsIgnoreCase(echo.getCurrency(), evidence.getCurrency())
-                        && echo.getReplaces().equals(evidence.getReplaces()));
+        return echo.getAccountId().equals(evidence.getAccountId())
+                && echo.getAmountMinor() == evidence.getAmountMinor()
+                && Ascii.equalsIgnoreCase(echo.getCurrency(), evidence.getCurrency())
+                && echo.getReplaces().equals(evidence.getReplaces());
     }
 
     private static ByteString getOrCompute(ByteString storedHash, ByteString body) {

@@ -11,13 +11,24 @@ import java.util.TreeSet;
  * @param sameBankGroups sets of IDs that an operator declares to be one bank, with one receipt log
  * @param retiredIds other banks that got batches earlier, and whose receipts the gateways can still read
  * @param notProcessedStatuses the HTTP statuses after which payouts for any of these providers are sent again
+ * @param otherSystemKeyPrefixes begin the keys of other systems that pay through these providers
  */
 public record ProviderSpec(
-        String id, List<List<String>> sameBankGroups, List<String> retiredIds, List<Integer> notProcessedStatuses) {
+        String id,
+        List<List<String>> sameBankGroups,
+        List<String> retiredIds,
+        List<Integer> notProcessedStatuses,
+        List<String> otherSystemKeyPrefixes) {
     public ProviderSpec {
         sameBankGroups = List.copyOf(sameBankGroups);
         retiredIds = List.copyOf(retiredIds);
         notProcessedStatuses = List.copyOf(new TreeSet<>(notProcessedStatuses));
+        otherSystemKeyPrefixes = List.copyOf(otherSystemKeyPrefixes);
+    }
+
+    public ProviderSpec(
+            String id, List<List<String>> sameBankGroups, List<String> retiredIds, List<Integer> notProcessedStatuses) {
+        this(id, sameBankGroups, retiredIds, notProcessedStatuses, List.of());
     }
 
     public ProviderSpec(String id, List<List<String>> sameBankGroups, List<String> retiredIds) {

@@ -1,6 +1,5 @@
 package dev.payoutdb.core.payout;
 
-import static dev.payoutdb.testsupport.SetUp.computeSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,10 +7,8 @@ import com.google.protobuf.TextFormat;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PaymentHashTest {
     private static final String REQUEST = """
@@ -88,23 +85,43 @@ class PaymentHashTest {
                 .isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Without a payment hash or a body, only an exact echo matches",
-            withExceptions = AssertionError.class)
-    void matchesAnUnresolvedPayoutOfFormatVersion1WithMetadata() {
-        PayoutRequest echo = computeSetUp(() -> TextFormat.parse(REQUEST, PayoutRequest.class));
-        PayoutEvidence evidence = computeSetUp(() -> PayoutEvidence.newBuilder()
-                .setRequestHash(RequestHash.compute(
-                        TextFormat.parse(REQUEST + "metadata { key: \"m\" value: \"v\" }", PayoutRequest.class)
-                                .toByteString()))
-                .build());
+    /** Without a tag, the payment and one to other bank numbers have equal evidence. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            own   | amount_minor: 100                        | true  | false
+            own   | amount_minor: 101                        | false | false
+            other | amount_minor: 100                        | false | true
+            none  | amount_minor: 100                        | false | true
+            none  | destination { account_number: "DE8938" } | false | true
+            """)
+    void matchesAnUnresolvedPayoutOfFormatVersion1WithMetadataOnlyByItsTag(
+            String tag, String change, boolean matches, boolean isUndecidable) throws TextFormat.ParseException {
+        PayoutRequest request = TextFormat.parse(REQUEST + "metadata { key: \"m\" value: \"v\" }", PayoutRequest.class);
+        PayoutRequest echo = request.toBuilder()
+                .clearMetadata()
+                .mergeFrom(TextFormat.parse(change, PayoutRequest.class))
+                .build();
+        PayoutEvidence evidence = PayoutEvidence.newBuilder()
+                .setAccountId(request.getAccountId())
+                .setAmountMinor(request.getAmountMinor())
+                .setCurrency(request.getCurrency())
+                .setRequestHash(RequestHash.compute(request.toByteString()))
+                .build();
         Receipt receipt = Receipt.newBuilder()
+                .setBody(echo.toByteString())
                 .setRequestHash(RequestHash.compute(echo.toByteString()))
                 .setPaymentHash(PaymentHash.compute(echo))
+                .setOrigin(
+                        switch (tag) {
+                            case "own" -> OriginTag.create("cluster", evidence).format();
+                            case "other" -> "0".repeat(36);
+                            default -> "";
+                        })
                 .build();
 
         assertThat(PaymentHash.matchesReceipt(evidence, ByteString.EMPTY, receipt))
-                .isTrue();
+                .isEqualTo(matches);
+        assertThat(PaymentHash.isUndecidable(evidence, ByteString.EMPTY, receipt))
+                .isEqualTo(isUndecidable);
     }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param caFile the certificates to trust instead of the JDK's
  * @param proxyUrl an HTTP proxy that permits {@code CONNECT} to the bank
  * @param bankAccountId the account that each of the bank's replies must name
+ * @param otherSystemKeyPrefixes begin the keys of other systems that pay through this bank account
  */
 public record ProviderConfig(
         String url,
@@ -40,7 +41,8 @@ public record ProviderConfig(
         @Nullable String caFile,
         @Nullable String proxyUrl,
         @Nullable String proxyCredentialFile,
-        @Nullable String bankAccountId) {
+        @Nullable String bankAccountId,
+        @Nullable List<String> otherSystemKeyPrefixes) {
     public static final String DEFAULT_TOKEN_FILE = "bank-token";
 
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
@@ -57,6 +59,7 @@ public record ProviderConfig(
                 null,
                 null,
                 sameBankUrls,
+                null,
                 null,
                 null,
                 null,
@@ -122,6 +125,10 @@ public record ProviderConfig(
                 listWithRetired().stream().skip(1).map(ProviderConfig::formatId).toList(),
                 listWithRetired().stream()
                         .flatMap(provider -> Stream.ofNullable(provider.notProcessedStatuses()))
+                        .flatMap(List::stream)
+                        .toList(),
+                listWithRetired().stream()
+                        .flatMap(provider -> Stream.ofNullable(provider.otherSystemKeyPrefixes()))
                         .flatMap(List::stream)
                         .toList());
     }

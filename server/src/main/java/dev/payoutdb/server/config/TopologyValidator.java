@@ -111,6 +111,7 @@ final class TopologyValidator {
                     index == 0 || provider.retired() == null, field + ".retired", "is allowed only in provider itself");
             checkProviderConnection(field + ".", provider);
             checkNotProcessedStatuses(field + ".not_processed_statuses", provider);
+            checkKeyPrefixes(field + ".other_system_key_prefixes", provider);
             for (String url : Objects.requireNonNullElse(provider.sameBankUrls(), List.<String>of())) {
                 checkField(
                         hasHost(url), field + ".same_bank_urls", "expected URLs with a scheme and a host, was " + url);
@@ -147,6 +148,13 @@ final class TopologyValidator {
     private static void checkFileName(String field, @Nullable String fileName) {
         if (fileName != null) {
             checkName(field, fileName);
+        }
+    }
+
+    /** An empty prefix would also cover every key of this cluster. */
+    private static void checkKeyPrefixes(String field, ProviderConfig provider) {
+        for (String prefix : Objects.requireNonNullElse(provider.otherSystemKeyPrefixes(), List.<String>of())) {
+            checkField(!requireField(field, prefix).isEmpty(), field, "must have no empty prefix");
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.runtime.Cancellable;
@@ -204,10 +205,7 @@ final class BatchWrite {
             }
             case CONFLICT -> {
                 showPayout(write, result, nodeName);
-                finishWrite(
-                        write,
-                        new Result.Failure<>(
-                                createConflict(ConflictFields.findDifference(write.request, result.getPayout()))));
+                finishWrite(write, new Result.Failure<>(createConflict(write.request, result.getPayout())));
             }
             case STALE_CLAIM -> {
                 if (result.getCheckDeferred()) {
@@ -327,6 +325,16 @@ final class BatchWrite {
         return new Result.Failure<>(RouterError.createRefusal(
                         ErrorCode.SHARD_UNAVAILABLE, message, write.sendCount > 0, environment.random())
                 .withBlocker(dispatcher.getWriteBlocker(shard)));
+    }
+
+    private static RouterError createConflict(PayoutRequest request, StoredPayout existing) {
+        if (!ConflictFields.mayBeRewrittenEcho(request, existing)) {
+            return createConflict(ConflictFields.findDifference(request, existing));
+        }
+        return RouterError.create(
+                ErrorCode.IDEMPOTENCY_CONFLICT,
+                "The payout with this idempotency key was rebuilt from the bank's receipt, which has the same amount and bank numbers, and another reference. The cluster cannot tell whether the bank replaced the reference or another wage used this key. Do not submit it under a new key unless it is another wage.",
+                "reference");
     }
 
     private static RouterError createConflict(String field) {

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -8,6 +9,14 @@ import dev.payoutdb.core.proto.StoredPayout;
 /** Names the field in which a request differs from the payout that already has its key. */
 final class ConflictFields {
     private ConflictFields() {}
+
+    /** Returns whether {@code existing} is the bank's untagged echo of the same payment, so that it may be {@code request} after all. */
+    static boolean mayBeRewrittenEcho(PayoutRequest request, StoredPayout existing) {
+        PayoutEvidence evidence = existing.getEvidence();
+        return evidence.getForcedLedgerEpoch() != 0
+                && evidence.getOrigin().isEmpty()
+                && evidence.getPaymentHash().equals(PaymentHash.compute(request));
+    }
 
     /** Returns the first differing field, or empty if only the hash of an unresolved payout's body differs. */
     static String findDifference(PayoutRequest request, StoredPayout existing) {

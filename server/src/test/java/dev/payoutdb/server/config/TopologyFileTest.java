@@ -96,6 +96,7 @@ class TopologyFileTest {
             /settings/failure_timeout_ms    | 50                | settings.failure_timeout_ms: must exceed heartbeat_interval_ms
             /provider                       | null              | provider: is required
             /provider/not_processed_statuses | [422, 504]       | provider.not_processed_statuses: expected 503, or 400 to 498
+            /provider/other_system_key_prefixes | ["a", ""]     | provider.other_system_key_prefixes: must have no empty prefix
             /provider/client_key_file       | "bank-key.pem"    | provider.client_key_file: must be set together with provider.client_certificate_file
             /provider/proxy_url             | "http://u:p@proxy.example:3128" | provider.proxy_url: must be http://HOST:PORT
             /provider/url                   | "bank.example"    | provider.url: must be an http or https URL

@@ -98,7 +98,8 @@ class ProviderAdaptersTest {
     private static ProviderConfig createProvider(
             String url, @Nullable String tokenFile, @Nullable List<ProviderConfig> retired) {
         return new ProviderConfig(
-                url, 1_000, 0, null, null, tokenFile, null, retired, null, null, null, null, null, null, null, null);
+                url, 1_000, 0, null, null, tokenFile, null, retired, null, null, null, null, null, null, null, null,
+                null);
     }
 
     private ProviderAdapters openAdapters(TopologySource source, Path directory) {

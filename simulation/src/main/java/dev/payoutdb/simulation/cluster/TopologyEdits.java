@@ -22,6 +22,18 @@ public final class TopologyEdits {
         return copyTopology(base, base.getAllProcesses(), base.isManualSignOff(), base.getSettingOverrides(), provider);
     }
 
+    public static Topology declareOtherSystem(Topology base, String keyPrefix) {
+        ProviderSpec provider = base.getProvider();
+        return setProvider(
+                base,
+                new ProviderSpec(
+                        provider.id(),
+                        provider.sameBankGroups(),
+                        provider.retiredIds(),
+                        provider.notProcessedStatuses(),
+                        List.of(keyPrefix)));
+    }
+
     public static Topology invertSignOff(Topology base) {
         return copyTopology(
                 base, base.getAllProcesses(), !base.isManualSignOff(), base.getSettingOverrides(), base.getProvider());

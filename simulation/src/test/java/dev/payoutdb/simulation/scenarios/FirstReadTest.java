@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.CancellationGroup;
@@ -32,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first read of a bank's log includes all that another system paid before. The bank fails a test at a second arrival. */
 class FirstReadTest extends ForcedScenario {
@@ -337,30 +335,40 @@ class FirstReadTest extends ForcedScenario {
         assertOnlyANewPayoutIsSent();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Disks from before a change of bank give the same evidence",
-            withExceptions = AssertionError.class)
-    void startsNoRestoreAfterAChangeOfBankDuringAFullStop() {
-        runSetUp(() -> {
-            startAtSecondBank();
-            PayoutRequest request = createRequest();
-            bank.addForeignReceipt(request);
-            operator.setOutboxPaused(0, true);
-            cluster.runFor(OBSERVATION_MS);
-            write(createSession(), request);
-            cluster.getMachines().forEach(Machine::cutPower);
-            setProvider(cluster.getTopology());
-            cluster.healAll();
-            cluster.runFor(3 * LAG_MS);
-        });
+    /** Without a declaration, disks from before the change of bank give the same evidence. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void startsARestoreAfterAFullStopOnlyIfTheTopologyDoesNotDeclareTheOtherSystem(
+            boolean isDeclared, boolean interruptsFirstRead) {
+        startAtSecondBank();
+        PayoutRequest request = createRequest();
+        bank.hideReceipts(request.getIdempotencyKey(), interruptsFirstRead ? LAG_MS : 0);
+        bank.addForeignReceipt(request);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(OBSERVATION_MS);
+        String key = write(createSession(), request);
+        if (interruptsFirstRead) {
+            changeToFirstBank();
+        }
+        cluster.getMachines().forEach(Machine::cutPower);
+        Topology changed = TopologyEdits.setProvider(
+                cluster.getTopology(), new ProviderSpec("bank", List.of(), List.of("second")));
+        setProvider(isDeclared ? TopologyEdits.declareOtherSystem(changed, key) : changed);
+        cluster.healAll();
+        cluster.runFor(3 * LAG_MS);
 
-        PromotionCause cause = getNewestLedger().getStart().getCause();
-        if (cause == PromotionCause.RESTORE) {
+        assertThat(getNewestLedger().getStart().getCause() == PromotionCause.RESTORE)
+                .isEqualTo(!isDeclared);
+        if (!isDeclared) {
+            assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().getAll())
+                    .anyMatch(ledger -> ledger.toStored().getRestoreReason().contains("cannot tell whether"));
+            operator.confirmFence(0, getNewestLedger().getEpoch());
+            cluster.runFor(2 * LAG_MS);
             signOffWithoutResume(0);
         }
         resumeOutbox(0);
-        assertThat(cause).isNotEqualTo(PromotionCause.RESTORE);
+        awaitState(key, PayoutState.PAID);
+        assertThat(bank.getReceipts()).hasSize(1);
     }
 
     private void startFirstRead() {

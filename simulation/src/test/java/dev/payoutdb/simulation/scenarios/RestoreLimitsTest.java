@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -21,6 +22,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
 import dev.payoutdb.server.node.state.store.StateLayout;
+import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -41,6 +43,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known issues of restores and forced failovers. The bank itself fails a test at a key's second arrival. */
@@ -76,23 +80,48 @@ class RestoreLimitsTest extends ForcedScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A receipt does not name its sender", withExceptions = AssertionError.class)
-    void listsNoPaymentOfASystemWhoseDeclarationARestoreHasLost() {
-        List<ShardBackup> backups = new ArrayList<>();
-        runSetUp(() -> {
-            start(SEED);
-            cluster.runFor(3_000);
-            backups.add(ShardBackup.create(westReplica));
-            request = createRequest();
+    void listsNoPaymentOfASystemThatTheTopologyDeclaredAfterTheBackup() {
+        start(SEED);
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        request = createRequest();
+        cluster.getMachines()
+                .forEach(machine -> machine.setTopology(
+                        TopologyEdits.declareOtherSystem(cluster.getTopology(), request.getIdempotencyKey())));
+        bank.addForeignReceipt(request);
+        String ownKey = writePayout();
+        awaitReceipts(List.of(ownKey));
+
+        restoreBackup(backup);
+
+        assertThat(getNewestLedger().getKeys()).containsExactly(ownKey);
+        assertThat(cluster.getPrimary(0).listConditionCodes()).doesNotContain("unexplained_receipts");
+    }
+
+    /** The backup, the topology and the bank's log are the same in both histories. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsAndDoesNotReissueAPaymentWhoseSenderIsUnknown(boolean wasDeclaredByCommand) {
+        start(SEED);
+        cluster.runFor(3_000);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        // The monitor permits only payouts that a client has submitted.
+        writeUnsentRequest();
+        if (wasDeclaredByCommand) {
             operator.declareOtherSystems(0, List.of(request.getIdempotencyKey()));
             cluster.runFor(1_000);
-            bank.addForeignReceipt(request);
-        });
+        }
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        bank.addLogEntry(BankProvider.createReceipt(request, "first", true));
+        awaitPromotionAfter(cluster::healAll);
+        cluster.runFor(3_000);
+        assertThat(cluster.getPrimary(0).listConditions().toString()).contains("cannot tell those payouts from");
+        confirmAndSignOff(0);
 
-        // The monitor finds the bug during the restore, so that is no part of the set-up.
-        restoreBackup(backups.getFirst());
-
-        assertThat(getNewestLedger().getKeys()).isEmpty();
+        assertThat(getNewestLedger().getKeys()).containsExactly(request.getIdempotencyKey());
+        assertThat(tryWriteOnce(createSession(), Reissues.createRequest(readPayout(request.getIdempotencyKey())))
+                        .toString())
+                .contains("may be another system's payment");
     }
 
     @Test
@@ -116,27 +145,35 @@ class RestoreLimitsTest extends ForcedScenario {
         assertRerunPaysNothing();
     }
 
+    /** A second wage reuses the key. If the bank had replaced "Wages" instead, the same evidence would survive. */
     @Test
-    @ExpectedToFail(value = "Another reference looks like a reused key", withExceptions = AssertionError.class)
-    void replaysARebuiltPayoutWhoseReferenceTheBankHasReplaced() {
-        runSetUp(() -> {
-            startWithOneRegion(SEED, 1);
-            setBankConnected(false);
-            stallReplication();
-            cluster.runFor(1_000);
-            request = createRequest().toBuilder().setReference("PPD 0042").build();
-            write(createSession(), request);
-            loseEast();
-            setBankConnected(true);
-            bank.addLogEntry(BankProvider.createReceipt(request, "first", false));
-            forceFailover();
-            confirmAndSignOff();
-        });
+    void saysThatItCannotCompareARebuiltPayoutWithAnotherReference() {
+        startWithOneRegion(SEED, 1);
+        setBankConnected(false);
+        stallReplication();
+        cluster.runFor(1_000);
+        request = createRequest().toBuilder().setReference("PPD 0042").build();
+        write(createSession(), request);
+        loseEast();
+        setBankConnected(true);
+        bank.addLogEntry(BankProvider.createReceipt(request, "first", false));
+        forceFailover();
+        confirmAndSignOff();
 
+        Result<?> result = tryWrite(
+                createSession(), request.toBuilder().setReference("Wages").build());
+
+        assertError(result, ErrorCode.IDEMPOTENCY_CONFLICT);
+        assertThat(result.toString()).contains("cannot tell whether the bank replaced the reference");
         assertThat(tryWrite(
-                        createSession(),
-                        request.toBuilder().setReference("Wages").build()))
-                .isInstanceOf(Result.Success.class);
+                                createSession(),
+                                request.toBuilder()
+                                        .setAmountMinor(request.getAmountMinor() + 1)
+                                        .build())
+                        .toString())
+                .contains("another amount_minor");
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(bank.getReceipts()).hasSize(1);
     }
 
     private void writeUnsentRequest() {

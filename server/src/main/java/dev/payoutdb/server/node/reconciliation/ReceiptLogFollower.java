@@ -309,7 +309,7 @@ final class ReceiptLogFollower {
                     "restore_unfinished",
                     Severity.CRITICAL,
                     subject,
-                    "Its data is from a backup or from old disks, and lacks later payouts. Nothing is sent.",
+                    "Its data is from a backup, or looks like old disks, and may lack later payouts. Nothing is sent. Unless the bank echoes origin tags, the ledger cannot tell those payouts from the payments of an undeclared system.",
                     "Confirm the fence, sign off, and run the later payrolls again. See docs/backups.md.");
         }
         subscriptions.forEach((provider, subscription) -> {

@@ -3,8 +3,11 @@ package dev.payoutdb.server.node.reconciliation;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.OtherSystems;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
@@ -24,10 +27,12 @@ import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -193,6 +198,22 @@ final class ReceiptLogScans {
         return termObservedAtMs;
     }
 
+    /** Runs {@code onDeclared} once the state has the key prefixes of the topology file, which no restore loses. */
+    private void declareOtherSystems(Runnable onDeclared) {
+        Set<String> prefixes = new LinkedHashSet<>(
+                state.getUnexplainedReceipts().getState().getOtherSystems().getKeyPrefixesList());
+        if (!prefixes.addAll(context.environment().getTopology().getProvider().otherSystemKeyPrefixes())) {
+            onDeclared.run();
+            return;
+        }
+        OperatorAction.Builder declaration = OperatorAction.newBuilder()
+                .setAttribution(Attribution.newBuilder()
+                        .setActor(context.getName())
+                        .setReason("provider.other_system_key_prefixes in the topology file"))
+                .setDeclareOtherSystems(OtherSystems.newBuilder().addAllKeyPrefixes(prefixes));
+        commitLog.awaitApplied(commitLog.append(LogRecord.newBuilder().setOperatorAction(declaration)), onDeclared);
+    }
+
     private final class Scan {
         private final String provider;
         private final ProviderLog log;
@@ -259,7 +280,7 @@ final class ReceiptLogScans {
                     .setIncludeBodies(true)
                     .setCursor(cursor.toByteString())
                     .build();
-            readPages(read);
+            declareOtherSystems(() -> readPages(read));
         }
 
         private void readPages(ReceiptRead read) {

@@ -46,9 +46,9 @@ final class RestoreDetector {
     /** Considers a receipt without a payout or without a claim, and returns {@link #isRestoreDetected}. */
     @CanIgnoreReturnValue
     boolean observeUnknownKey(Receipt receipt, String source) {
-        if (mayBeOwn(receipt, source)
-                && !state.getUnexplainedReceipts().belongsToOtherSystem(receipt.getIdempotencyKey())) {
-            disproveAssumption("receipt_id=" + receipt.getReceiptId() + " is for a key that this shard does not know.");
+        if (mayBeOwn(receipt, source)) {
+            disproveAssumption("receipt_id=" + receipt.getReceiptId() + " is for a key that this shard does not know."
+                    + describeSender(receipt));
         }
         return isRestoreDetected();
     }
@@ -56,15 +56,22 @@ final class RestoreDetector {
     /** Considers the receipt of a payout that is in no batch, and returns {@link #isRestoreDetected}. */
     boolean observeUnsentPayout(Receipt receipt, String source) {
         if (mayBeOwn(receipt, source)) {
-            disproveAssumption(
-                    "receipt_id=" + receipt.getReceiptId() + " is for a payout that this shard has not sent.");
+            disproveAssumption("receipt_id=" + receipt.getReceiptId() + " is for a payout that this shard has not sent."
+                    + describeSender(receipt));
         }
         return isRestoreDetected();
+    }
+
+    private static String describeSender(Receipt receipt) {
+        return receipt.getOrigin().isEmpty()
+                ? " It has no origin tag, so the shard cannot tell whether it has lost that payment or an undeclared system made it."
+                : "";
     }
 
     /** The first read of the log cannot tell the receipt of a lost send from one that precedes the cluster. */
     private boolean mayBeOwn(Receipt receipt, String source) {
         return !receipt.getIsForeign()
+                && !state.getUnexplainedReceipts().belongsToOtherSystem(receipt.getIdempotencyKey())
                 && (!source.equals(ReceiptVerifier.PROVIDER_SOURCE)
                         || state.getUnexplainedReceipts().hasReachedEnd());
     }

@@ -105,7 +105,7 @@ final class LedgerWriter {
             case NO_ASSUMPTION, NEW_HISTORY, UNRECOGNIZED -> "";
         };
         if (!ledger.getRestoreReason().isEmpty()) {
-            return assumption + " That was false: " + ledger.getRestoreReason();
+            return assumption + " The evidence against it: " + ledger.getRestoreReason();
         }
         return assumption.isEmpty() || !ledger.getReceiptsRead() || ledger.getWaivedProvidersCount() > 0
                 ? assumption
