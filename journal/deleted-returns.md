@@ -34,6 +34,11 @@ Every failed payout of the chain is checked, because the deletion of an older re
 
 **A wrong guess.** The first version scanned without a scan ID. The test of a chain then paid twice: the gateway had cached the page for the previous replacement, just before the deletion. A scan with an ID gets no earlier page.
 
+## A second return with other content
+
+A model that tested the product appended a second return, less a fee, after a whole one. It was stored as a partial return, which counts as no payment, and the replacement was sent.
+A payment that has come back whole has no part left, so any further return of it is now a second return, in either order of reading. A partial return that an earlier release stored does not name its payment, so it becomes a second return only when a lookup lists it again. The mutant is `second-return-content`.
+
 ## Cost and limits
 
 A replacement of a failed payout waits for one lookup, which up to 1,000 of them share. Where lookups omit returns, each return costs one page of the log for its replacement, and one in each pass of the rereading.

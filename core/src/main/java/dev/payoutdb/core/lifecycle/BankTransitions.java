@@ -142,12 +142,8 @@ final class BankTransitions {
                     .formatted(returnedId, entry.getReceiptId(), known.entry().getReceiptId());
             return addConflict(current, createConflict(returnedId, explanation).build());
         }
-        if (matchesPayout && isSecondReturn(current, entry)) {
-            String explanation =
-                    "receipt_id=%s is a second return of receipt_id=%s. If it undoes the first, the worker has the money again."
-                            .formatted(entry.getReceiptId(), returnedId);
-            return addConflict(
-                    current, createConflict(entry.getReceiptId(), explanation).build());
+        if (isSecondReturn(current, entry)) {
+            return addConflict(current, createSecondReturn(entry.getReceiptId(), returnedId));
         }
         boolean namesUnknownEntry = !(current.bank() instanceof BankResult.None) && !current.hasReceipt(returnedId);
         if (matchesPayout && (namesUnknownEntry || isReturn(current, returnedId))) {
@@ -188,7 +184,9 @@ final class BankTransitions {
                 && !known.entry().getReceiptId().equals(entry.getReceiptId())
                 && !known.entry().getReceiptId().equals(returnedId)
                 && !entry.getReceiptId().equals(returnedId)
-                && !state.conflicts().hasReceipt(returnedId);
+                && state.conflicts().receipts().stream()
+                        .noneMatch(conflict -> conflict.getReceiptId().equals(returnedId)
+                                && (Conflicts.hasAmount(conflict) || !conflict.getReversed()));
     }
 
     /** Returns whether {@code receiptId} is known as the ID of a return, and not also as that of its payment. */
@@ -254,16 +252,42 @@ final class BankTransitions {
             case BankResult.Declined _, BankResult.Returned _ -> false;
         };
         return isReturnable
-                ? state.withBank(new BankResult.Returned(
-                        entry.getReturnedReceiptId(),
-                        StoredReturn.newBuilder()
-                                .setReceiptId(entry.getReceiptId())
-                                .setCode(entry.getCode())
-                                .setLogCursor(entry.getLogCursor())
-                                .setRecordedAtMs(reading.timestampMs())
-                                .setRecordedAfterUpgrade(reading.isPayoutOfEarlierRules())
-                                .build()))
+                ? markSecondReturns(state, entry)
+                        .withBank(new BankResult.Returned(
+                                entry.getReturnedReceiptId(),
+                                StoredReturn.newBuilder()
+                                        .setReceiptId(entry.getReceiptId())
+                                        .setCode(entry.getCode())
+                                        .setLogCursor(entry.getLogCursor())
+                                        .setRecordedAtMs(reading.timestampMs())
+                                        .setRecordedAfterUpgrade(reading.isPayoutOfEarlierRules())
+                                        .build()))
                 : state;
+    }
+
+    /** The partial returns of the payment that {@code wholeReturn} names are second returns, whichever was read first. */
+    private static PayoutLifecycle markSecondReturns(PayoutLifecycle state, PayoutReturn wholeReturn) {
+        String returnedId = wholeReturn.getReturnedReceiptId();
+        Conflicts conflicts = state.conflicts();
+        for (int index = 0; index < conflicts.receipts().size(); index++) {
+            ConflictingReceipt conflict = conflicts.receipts().get(index);
+            String receiptId = conflict.getReceiptId();
+            if (!receiptId.equals(wholeReturn.getReceiptId())
+                    && conflict.getPartlyReturnedReceiptId().equals(returnedId)) {
+                conflicts = conflicts
+                        .replace(index, createSecondReturn(receiptId, returnedId))
+                        .withAlarm(Alarm.RECEIPT);
+            }
+        }
+        return state.withConflicts(conflicts);
+    }
+
+    private static ConflictingReceipt createSecondReturn(String receiptId, String returnedId) {
+        return createConflict(
+                        receiptId,
+                        "receipt_id=%s is a second return of receipt_id=%s. If it undoes the first, the worker has the money again."
+                                .formatted(receiptId, returnedId))
+                .build();
     }
 
     private static PayoutLifecycle applyPartialReturn(
@@ -284,6 +308,7 @@ final class BankTransitions {
                 next,
                 createConflict(entry.getReceiptId(), explanation)
                         .setDeclined(true)
+                        .setPartlyReturnedReceiptId(returnedId)
                         .setAmountMinor(entry.getPayment().getAmountMinor())
                         .setCurrency(entry.getPayment().getCurrency())
                         .build(),

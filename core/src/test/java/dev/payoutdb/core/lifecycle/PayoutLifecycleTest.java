@@ -88,6 +88,10 @@ class PayoutLifecycleTest {
                 new BankLog("return without echo", true, List.of(paid, bareReturn)),
                 new BankLog("return with its payment's ID", true, List.of(paid, createReturn("p", "p", -AMOUNT))),
                 new BankLog("partial return", true, List.of(paid, createReturn("r", "p", -1))),
+                new BankLog(
+                        "dishonor that names the payment, less a fee",
+                        true,
+                        List.of(paid, returned, createReturn("d", "p", AMOUNT - 1))),
                 new BankLog("payment after a decline", true, List.of(declined, paid)),
                 new BankLog("returned payment after a decline", true, List.of(declined, paid, returned)),
                 new BankLog("one of two payments returned", true, List.of(paid, second, returned)),
