@@ -8,7 +8,7 @@ import com.google.common.collect.Iterables;
 import dev.payoutdb.cli.support.Tasks;
 import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.PayoutRequest;
-import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.topology.ShardMap;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +91,7 @@ class PayRunManifestIT extends AbstractCommandTest {
                 directory.resolve("payroll.csv"),
                 "idempotency_key,account_id,amount,currency,routing_number,account_number,holder_name\n"
                         + String.join("", createKeys("acme-%1$d,w%1$d,9.50,USD,011000015,555%1$d,Worker\n", 40)));
-        int otherShard = 1 - new ShardMap(2).getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+        int otherShard = 1 - new ShardMap(2).getHomeShard(Employers.DEFAULT);
         cluster.kill(IntStream.range(0, 5)
                 .mapToObj(index -> "node-%d-%d".formatted(otherShard, index))
                 .toArray(String[]::new));

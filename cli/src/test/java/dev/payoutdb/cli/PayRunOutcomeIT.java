@@ -10,7 +10,7 @@ import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
-import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
@@ -46,7 +46,7 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     void paysNoCorrectionWhileTheCancellationHasMissedAShard() throws Exception {
         startCluster(createOptions().setShardCount(2), "east", "west");
         ShardMap shardMap = new ShardMap(2);
-        int otherShard = 1 - shardMap.getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+        int otherShard = 1 - shardMap.getHomeShard(Employers.DEFAULT);
         String accountId = findName("worker", name -> shardMap.getAccountShard(name) == otherShard);
         String correctedKey = findName("corrected", name -> shardMap.getClaimShard(name) != otherShard);
         killNodes(otherShard);

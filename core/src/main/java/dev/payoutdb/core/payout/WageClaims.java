@@ -10,8 +10,6 @@ import java.nio.charset.StandardCharsets;
 
 /** Reduces a request to the row that its employer's home shard compares. The hashes are stored, so their input must never change. */
 public final class WageClaims {
-    /** The employer of all payouts. */
-    public static final String DEFAULT_EMPLOYER = "default";
 
     /** A file is stored and compared in pages of at most this many rows. */
     public static final int PAGE_ROW_COUNT = 250;

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -49,7 +50,7 @@ final class PayoutAdmission {
         this.environment = environment;
         this.control = control;
         this.writes = writes;
-        homeShard = environment.getTopology().getShardMap().getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+        homeShard = environment.getTopology().getShardMap().getHomeShard(Employers.DEFAULT);
         verdicts = new ArrayList<>(payouts.size());
         for (PayoutSubmission payout : payouts) {
             RouterError refusal = findCreationRefusal(payout.request());
@@ -110,7 +111,7 @@ final class PayoutAdmission {
         });
         return AdminRequest.newBuilder()
                 .setPayFile(PayFileRequest.newBuilder()
-                        .setEmployer(WageClaims.DEFAULT_EMPLOYER)
+                        .setEmployer(Employers.DEFAULT)
                         .setAdmit(admission))
                 .build();
     }

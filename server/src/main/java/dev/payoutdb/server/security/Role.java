@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Role {
     /** Submits payouts, and reads payouts and accounts. */
     CLIENT,
+    /** Reads what a client reads, and approves pay runs. It submits nothing. */
+    APPROVER,
     /** Reads everything and changes nothing. */
     AUDITOR,
     /** Does everything, except for backups. */
@@ -24,6 +26,6 @@ public enum Role {
                 return role;
             }
         }
-        throw new IllegalArgumentException("role must be client, auditor, operator or backup, was " + label);
+        throw new IllegalArgumentException("role must be client, approver, auditor, operator or backup, was " + label);
     }
 }

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.workload;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
@@ -157,10 +158,9 @@ public final class PayFileClient {
 
     private void send(PayFileRequest.Builder request, Consumer<Outcome> onFailed, Consumer<PayFileReply> onReply) {
         operator.sendToPrimary(
-                clients.cluster.getTopology().getShardMap().getHomeShard(WageClaims.DEFAULT_EMPLOYER),
+                clients.cluster.getTopology().getShardMap().getHomeShard(Employers.DEFAULT),
                 AdminRequest.newBuilder()
-                        .setPayFile(
-                                request.setEmployer(WageClaims.DEFAULT_EMPLOYER).setFileId(fileId)),
+                        .setPayFile(request.setEmployer(Employers.DEFAULT).setFileId(fileId)),
                 result -> {
                     PayFileReply reply = Results.findValue(result)
                             .map(AdminReply::getPayFile)

@@ -3,9 +3,9 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.PayoutSubmission;
-import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Destination;
@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 /** The steps of a payroll on two shards. Ann's account is on the home shard, and Bob's and Cyd's are on the other. */
 abstract class PayFileScenario extends ForcedScenario {
     static final ShardMap SHARD_MAP = new ShardMap(2);
-    static final int HOME_SHARD = SHARD_MAP.getHomeShard(WageClaims.DEFAULT_EMPLOYER);
+    static final int HOME_SHARD = SHARD_MAP.getHomeShard(Employers.DEFAULT);
     static final int OTHER_SHARD = 1 - HOME_SHARD;
     static final long DAY_MS = 86_400_000;
     static final Wage ANN = new Wage(findAccountId("ann", HOME_SHARD), "", 215_075, "5550101");

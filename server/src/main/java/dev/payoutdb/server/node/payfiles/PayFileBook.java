@@ -36,6 +36,7 @@ final class PayFileBook {
     private static final int TERM_HASH_BYTES = 16;
 
     private final HomeRows rows;
+    private final String employerName;
     private final ByteString prefix;
     private final ByteString employerKey;
 
@@ -46,8 +47,13 @@ final class PayFileBook {
 
     PayFileBook(HomeRows rows, String employer) {
         this.rows = rows;
+        employerName = employer;
         prefix = ByteString.copyFromUtf8(employer + '\0');
         employerKey = createKey('e', ByteString.EMPTY);
+    }
+
+    String getEmployerName() {
+        return employerName;
     }
 
     HomeRows getRows() {

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import dev.payoutdb.core.payout.Blockers;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
@@ -55,13 +56,13 @@ public final class PayFileService {
                 () -> commitLog.acceptsWrites()
                         && !isDraining.getAsBoolean()
                         && context.getState().permits(ShardOperation.READ_ROWS));
-        home = new Home(context, scope, rows, WageClaims.DEFAULT_EMPLOYER);
+        home = new Home(context, scope, rows, Employers.DEFAULT);
         declaredFiles = new DeclaredFiles(home, scope);
         rebuild = new HomeRebuild(home, scope);
     }
 
     private boolean isHome() {
-        return context.getTopology().getShardMap().getHomeShard(WageClaims.DEFAULT_EMPLOYER) == context.shard();
+        return context.getTopology().getShardMap().getHomeShard(Employers.DEFAULT) == context.shard();
     }
 
     public void start() {
@@ -96,7 +97,7 @@ public final class PayFileService {
                 .setResult(AdminResult.getDefaultInstance())
                 .setPayFile(content));
         Runnable refuseSeal = () -> onComplete.accept(createSealRefusal());
-        if (!isHome() || !request.getEmployer().equals(WageClaims.DEFAULT_EMPLOYER)) {
+        if (!isHome() || !request.getEmployer().equals(Employers.DEFAULT)) {
             reply.accept(PayFileReplies.createError(Code.NOT_FOUND, "", "This shard is not the employer's home.")
                     .build());
         } else if (request.hasAdmit()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Cancellable;
@@ -115,6 +116,11 @@ public final class Exchange {
 
     public Credential getCredential() {
         return requireNonNull(credential);
+    }
+
+    /** Returns the employer for which the request acts. */
+    public String getEmployer() {
+        return Employers.DEFAULT;
     }
 
     public Query getQuery() {

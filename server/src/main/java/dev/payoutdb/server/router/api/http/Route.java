@@ -35,7 +35,7 @@ public final class Route {
             return switch (this) {
                 case PUBLIC, CLIENT_READ -> true;
                 case CLIENT_WRITE -> role == Role.CLIENT || role == Role.OPERATOR;
-                case OPERATOR_READ -> role != Role.CLIENT;
+                case OPERATOR_READ -> role != Role.CLIENT && role != Role.APPROVER;
                 case OPERATOR_WRITE, OPERATOR_EXPORT -> role == Role.OPERATOR;
                 case BACKUP -> role == Role.BACKUP;
             };

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
@@ -70,9 +71,9 @@ public final class PayFileEndpoints {
     static Future<PayFileReply> sendRequest(AdminClient client, PayFileRequest.Builder request) {
         Topology topology = client.getTopology();
         return client.sendToPrimary(
-                        topology.getShardMap().getHomeShard(WageClaims.DEFAULT_EMPLOYER),
+                        topology.getShardMap().getHomeShard(Employers.DEFAULT),
                         AdminRequest.newBuilder()
-                                .setPayFile(request.setEmployer(WageClaims.DEFAULT_EMPLOYER))
+                                .setPayFile(request.setEmployer(Employers.DEFAULT))
                                 .build(),
                         client.getSetting(Setting.WRITE_TIMEOUT_MS))
                 .map(reply -> {
