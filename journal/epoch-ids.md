@@ -110,7 +110,7 @@ The first version asked only for a grant above the promise. But a witness that r
 now needs the confirmation for each grant that it has not accepted itself.
 The test of that case also found an older fault: such a witness kept the lost history's commit position after its log was replaced.
 
-The history in appends and announcements is gone, and with it the false refusal by a witness with an uncommitted tail. The price: if all witnesses and coordinators are put back beside a running primary, that primary
+The history in appends and announcements is gone, and with it the false refusal by a witness with an uncommitted tail. `UncommittedTailTest` showed that stall before this change, with each of its seeds. The price: if all witnesses and coordinators are put back beside a running primary, that primary
 used to heal them. It now steps down, and an operator forces a failover to it, as to any node that is ahead of old witnesses.
 After the coordinators have lost their data, a running primary likewise needs two witnesses that have not restarted to readmit the third.
 
