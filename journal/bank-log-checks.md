@@ -40,6 +40,9 @@ The configuration query, which every gateway gets, now carries it.
 Two tests had assumed otherwise, and now prove the order in their set-up: `UnexplainedReceiptTest.assertReadsOnlyNewPages` counted 13 to 25 pages instead of 1 to 6, and the test above did not end.
 `ReceiptReadTest.scanEndsAlthoughTheLogGrowsFasterThanItIsRead` now states the proof, and has a twin without it.
 
+**A second wrong guess.** A model that tested the product made a descending log with offset cursors pass the proof: later entries pushed the expected receipts behind the cursor. Manual deliveries were then sent again.
+The proof now also needs the cursor's own receipt at its offset, so the entries before it have not moved.
+
 **Not covered.** A log in random order that has under two pages can pass the proof by chance, until the next receipt is missed.
 
 ## Receipts that the log lacks

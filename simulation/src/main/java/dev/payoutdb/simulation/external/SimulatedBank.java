@@ -82,6 +82,7 @@ public final class SimulatedBank {
     private int inFlightRequestCount;
     private boolean cursorsExpired;
     private boolean listsNewestFirst;
+    private boolean usesOffsetCursors;
     private boolean lookupsOmitReturns;
     private boolean statesOriginEcho;
     private boolean dropsOrigins;
@@ -163,6 +164,17 @@ public final class SimulatedBank {
     /** Makes the log begin with its newest entry, and each cursor lead to older ones. */
     public void listNewestFirst() {
         listsNewestFirst = true;
+    }
+
+    /** As {@link #listNewestFirst}, and a cursor counts the entries before it, so that each new entry shifts it. */
+    public void listNewestFirstByOffset() {
+        listsNewestFirst = true;
+        usesOffsetCursors = true;
+    }
+
+    /** Converts an index to its cursor, and back. */
+    private int convertCursor(int value) {
+        return usesOffsetCursors ? findFirstIndex() - value : value;
     }
 
     /** Makes the bank state that it echoes origins, and with {@code isTrue} also do so. */
@@ -562,7 +574,7 @@ public final class SimulatedBank {
             world.trace().countPath("bank.cursor-rejected");
             return BankProvider.ReadResult.Failed.CURSOR_REJECTED;
         }
-        int index = cursor.isEmpty() ? findFirstIndex() : Integer.parseInt(cursor);
+        int index = cursor.isEmpty() ? findFirstIndex() : convertCursor(Integer.parseInt(cursor));
         List<Receipt> receipts = new ArrayList<>();
         while (receipts.size() < pageSize && isVisibleAt(index)) {
             Arrival arrival = arrivals.get(index);
@@ -571,7 +583,8 @@ public final class SimulatedBank {
                 receipts.add(readReceipt(arrival));
             }
         }
-        return new BankProvider.ReadResult.Page(receipts, isVisibleAt(index) ? Integer.toString(index) : "");
+        return new BankProvider.ReadResult.Page(
+                receipts, isVisibleAt(index) ? Integer.toString(convertCursor(index)) : "");
     }
 
     private int findFirstIndex() {

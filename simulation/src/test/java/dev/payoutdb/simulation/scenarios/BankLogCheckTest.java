@@ -149,6 +149,22 @@ class BankLogCheckTest extends ForcedScenario {
         assertThat(readsFromStart).isEmpty();
     }
 
+    /** Later payouts shift the first one's receipt behind the cursor, as if the log had grown at its end. */
+    @Test
+    void provesNoOrderOfADescendingLogWithOffsetCursors() {
+        start(SEED, createConfig());
+        payEarlierPayouts();
+        bank.listNewestFirstByOffset();
+        cluster.runFor(CHECK_MS);
+        payPayouts(1);
+        cluster.runFor(LAG_MS / 2);
+        payPayouts(20);
+
+        cluster.tryRunUntil(this::isOrderProven, CHECK_MS);
+
+        assertThat(isOrderProven()).isFalse();
+    }
+
     @Test
     void reportsADescendingLogAndFindsItsReturns() {
         start(SEED, createConfig());

@@ -227,7 +227,8 @@ final class LoggedReceiptCheck {
                             .build(),
                     receipts -> receipts.forEach(receipt -> missingKeys.remove(hashKey(receipt.getIdempotencyKey()))),
                     (page, continueScan) -> {
-                        provesOrder &= !page.getRestarted();
+                        // In a descending log, new entries can push the expected ones behind an offset cursor.
+                        provesOrder &= !page.getRestarted() && !page.getHasMovedEntries();
                         if (missingKeys.isEmpty()) {
                             isOrderProven |= provesOrder;
                             advanceCheckpoint();
