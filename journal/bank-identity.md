@@ -36,5 +36,7 @@ The random runs found a case that we had missed. A gateway had seen the account 
 - A bank that takes lookups and loses submissions passes. Only a submission tests that.
 - A token for a new bank that is written over the old bank's file goes to the old bank in a probe. It looks like a rotation. Keeping the old token until it is refused would prevent that until the next restart, but would
   turn every rotation under load into a refused request and a lag bound. The token now at least moves no money through another account.
+  No complete fix exists. A rotation and this mistake give a gateway the same input: an unchanged topology, and a file with an unknown opaque token. A rotation requires that the token goes to that URL, at the latest
+  after a restart or the old token's expiry, and nothing but the bank can tell the two apart. So it is an assumption of the guarantees.
 - A bank that was retired before its first anchor is never proven.
 - A bank whose lookups fail gets no payouts. The old probe let them through, and their lost replies could not be settled.

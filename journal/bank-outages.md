@@ -51,4 +51,53 @@ A model that reviewed the first version found three more ways to pay twice:
 - **Every submission is throttled, and reads pass.** Refusals did not count as failures, so the backlog followed the first acceptance. After 5 s of refusals only trial payouts are sent, and an acceptance starts the wait.
 
 A tester then made the bank hang for 14 s, and 40 of 40 manual payments were repeated. An idle gateway notices a hang only when it gets a batch, and each got one in turn, so the uncovered time was under 5 s.
-The length of an outage now counts from the first gateway that failed, and the wait for a probe is no availability. A hang that ends before the last gateway has tried still goes unnoticed.
+The length of an outage now counts from the first gateway that failed, and the wait for a probe is no availability. A hang that ended before the last gateway had tried still went unnoticed.
+
+## Second version: hold the payouts, and ask for evidence
+
+The first version had four faults, and the sections above describe it. It took an idle gateway's belief for evidence, sent pending payouts as trials, did not wait after a pause, and stopped everything after each outage.
+The rule is now: **a payout that was pending during an outage or a pause is sent only after a read that begins one lag bound after its end.** The hold is one commit position in the send queue, so an ordinary payout costs one comparison.
+
+### A hang
+
+| Option | Result |
+|---|---|
+| Payouts have waited 5 s without an acceptance | Not built. A bank with a latency of 6 s would be in a permanent outage. It also cannot see the end, because nobody tries the bank while the payouts are held. |
+| Ask every gateway to probe when one fails | Not built. It needs a new message, and a probe that passes late covers its own wait. |
+| **One gateway's failure counts against the bank, until it accepts a request or answers a read** | A gateway with a fault of its own costs one read, and under load none. The answer also dates the outage's end. |
+
+Our first form of it let any answered read refute the failure. The known test still failed, because its one connected gateway could read but not pull. A read now counts only while some gateway pulls.
+
+### Trial payouts
+
+| Option | Result |
+|---|---|
+| Send the newest payout, which the fewest people have seen | Built and deleted. In the existing test it chose a payout that was about to be delivered by hand. It only moves the race. |
+| Send no trial, and wait for an operator | Not built. Every 5 s of throttling would need a human. |
+| **Commit a batch, never hand it over, and send its payout a lag bound and a read later** | The payout shows as `uncertain`, which the runbook excludes from deliveries. It needs no new record, and a later primary gets the usual attestation. The end of such an outage is noticed up to one lag bound later. |
+
+We also counted one refusal as an outage once 5 s had passed without an acceptance. That closes the last gap, and failed 12 cases of `RefusalTest`: one 429 at the end of a payroll then
+stopped all other payouts, and its own took three lag bounds, 15 minutes by default. So two refusals at least 5 s apart are still needed, and the single refusal is a known issue. A pause avoids it.
+On a real cluster, an outage of 429s for 18 s paid 0 of 38 manual deliveries twice, and one whose payouts were refused in a single round still paid 1 of 40 twice.
+
+### A pause
+
+Every pause with pending payouts costs them a lag bound, also a pause of a second, because a script can deliver that fast. Later payouts do not wait. Four tests assumed a send right after the resume, and now allow for the bound.
+
+### A quota on the log, and a bank that flaps
+
+With 2 reads in 40 s, each third poll paused all requests for 20 s, and each pause was an outage. A 429 to a read of the log now delays only such reads, and 28 of 28 payouts of that run were paid.
+If the limit is the whole API's, the gateway's next probe learns that, at the cost of one request.
+
+Later payouts still wait after a first outage, because a client may submit a payout only after someone has delivered it. Further outages no longer extend that wait, and short outages extend no wait beyond one lag bound.
+The payouts that were pending during a long outage stay held while long outages recur within the lag bound. No rule can release them safely: at any time of sending, an outage lies within the last lag bound, and a delivery
+during it is invisible, so the runs with and without that delivery look the same.
+
+### Manual deliveries of refused payouts
+
+Their receipts looked like a false refusal. An origin tag tells the two apart. Without one, a receipt is excused if an outage or a pause has followed the refusal. A false refusal during an outage then raises no alarm, but is not sent again either:
+its batch is released only once the state has every receipt that the lookup found.
+
+### A sandbox's lag bound
+
+A tester gave one gateway the sandbox's token at the end of an outage. Its new adapter knew no identity for a second, and stated the sandbox's bound of 0, which ended the wait: 40 of 40 were paid twice. A stated bound can no longer fall during a wait.

@@ -78,6 +78,8 @@ final class ProviderChannel {
     BankAvailability describeAvailability() {
         BankAvailability.Builder statement = BankAvailability.newBuilder();
         availability.findDurationMs(environment.loop().monotonicMillis()).ifPresent(statement::setDurationMs);
+        statement.setHasFailed(
+                !statement.hasDurationMs() && (proof.hasFailed() || limiter.isPaused() || !adapter.isReady()));
         adapter.findReceiptLagBoundMs().ifPresent(statement::setReceiptLagBoundMs);
         return statement.build();
     }

@@ -162,7 +162,7 @@ final class ReceiptLogScanner {
 
     /** Returns the cursor to fetch at now, if any. */
     Optional<ReceiptLogCursor> findNextFetch(long nowMs) {
-        if (fetching || (waitingReads.isEmpty() && prefetchCursor == null)) {
+        if (fetching || limiter.isLogPaused() || (waitingReads.isEmpty() && prefetchCursor == null)) {
             return Optional.empty();
         }
         long slowestOffset = progressByShard.values().stream()
@@ -193,7 +193,7 @@ final class ReceiptLogScanner {
         limiter.takePermit();
         environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
         provider.readReceiptLog(cursor.getProviderCursor(), result -> {
-            limiter.recordReadResult(result);
+            limiter.recordLogResult(result);
             switch (result) {
                 case ReadResult.Page(List<Receipt> receipts, String nextCursor) -> {
                     ShardMap shardMap = environment.getTopology().getShardMap();

@@ -44,11 +44,13 @@ final class RequestLimiter {
     private final RateMeter recentRequests = new RateMeter(USAGE_WINDOW_MS);
     private final RateShare share = new RateShare();
     private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+    private final Backoff logBackoff = new Backoff(DECREASE_INTERVAL_MS, MAX_BACKOFF_MS);
     private double rate = MAX_RATE;
     private double sharedRate = MAX_RATE;
     private long limitedUntilMs;
     private long nowMs;
     private long pausedUntilMs;
+    private long logPausedUntilMs;
     private long nextDecreaseAtMs;
     private int consecutiveSignalCount;
     private long throttledSinceMs;
@@ -60,6 +62,7 @@ final class RequestLimiter {
         this.permits = new TokenBucket(nowMs);
         this.nowMs = nowMs;
         this.pausedUntilMs = nowMs;
+        this.logPausedUntilMs = nowMs;
         this.nextDecreaseAtMs = nowMs;
         this.limitedUntilMs = nowMs;
     }
@@ -80,6 +83,7 @@ final class RequestLimiter {
 
     /** Continues the throttling of {@code previous}, whose adapter to the same provider was replaced. */
     void inheritThrottling(RequestLimiter previous) {
+        logPausedUntilMs = Math.max(logPausedUntilMs, previous.logPausedUntilMs);
         if (previous.pausedUntilMs <= Math.max(pausedUntilMs, nowMs)) {
             return;
         }
@@ -134,6 +138,10 @@ final class RequestLimiter {
         return nowMs < pausedUntilMs;
     }
 
+    boolean isLogPaused() {
+        return nowMs < logPausedUntilMs;
+    }
+
     void takePermit() {
         permits.take(1);
         requests.add(nowMs, 1);
@@ -150,6 +158,17 @@ final class RequestLimiter {
             recordThrottle(retryAfterMs);
         } else if (result instanceof ReadResult.Page && !throttlesSubmissions) {
             recordAnswer();
+        }
+    }
+
+    /** The log may have a quota of its own, so its throttling pauses no other request. See journal/bank-outages.md. */
+    void recordLogResult(ReadResult result) {
+        if (result instanceof ReadResult.Throttled(long retryAfterMs)) {
+            logPausedUntilMs =
+                    nowMs + Math.clamp(retryAfterMs, logBackoff.increaseDelayMs(), BankProvider.MAX_RETRY_AFTER_MS);
+        } else {
+            logBackoff.resetDelay();
+            recordReadResult(result);
         }
     }
 

@@ -64,7 +64,7 @@ final class BankConnection implements BankProvider {
                 .scheduleNanos(
                         world.random().nextLong(MAX_QUEUE_NANOS),
                         () -> loop.runTask(() -> {
-                            if (!isReady() || loop.nanoTime() - deadlineNanos > 0) {
+                            if (!isReady() || bank.isHanging() || loop.nanoTime() - deadlineNanos > 0) {
                                 world.trace().countPath("bank.not-written");
                                 onResult.accept(new SubmitResult.NotWritten("no connection before the deadline"));
                             } else {
@@ -82,7 +82,11 @@ final class BankConnection implements BankProvider {
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-        readReceipts(bank.getFaults(), () -> bank.readPage(cursor), onResult);
+        long retryAfterMs = bank.getLogRetryAfterMs();
+        readReceipts(
+                bank.getFaults(),
+                () -> retryAfterMs > 0 ? new ReadResult.Throttled(retryAfterMs) : bank.readPage(cursor),
+                onResult);
     }
 
     @Override
@@ -176,7 +180,9 @@ final class BankConnection implements BankProvider {
     }
 
     private void readReceipts(BankFaults faults, Supplier<ReadResult> read, Consumer<ReadResult> onResult) {
-        if (!isReady() || world.random().drawChance(faults.lostReplyProbability())) {
+        if (bank.isHanging()) {
+            replyAfter(REQUEST_TIMEOUT_MS, onResult, new ReadResult.Failed("timeout"));
+        } else if (!isReady() || world.random().drawChance(faults.lostReplyProbability())) {
             replyAfter(
                     world.random().drawLogUniform(1, REQUEST_TIMEOUT_MS), onResult, new ReadResult.Failed("timeout"));
         } else if (world.random().drawChance(faults.throttleProbability())) {

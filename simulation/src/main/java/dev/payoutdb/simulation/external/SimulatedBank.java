@@ -72,6 +72,8 @@ public final class SimulatedBank {
     private Optional<String> accountId = Optional.empty();
     private boolean isRoutedToSandbox;
     private boolean disturbsProbes;
+    private boolean isHanging;
+    private long logRetryAfterMs;
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
 
@@ -463,7 +465,28 @@ public final class SimulatedBank {
                 .toList();
     }
 
+    /** Keeps the connections open, and lets every request time out unprocessed. */
+    public void hang() {
+        world.trace().recordEvent("fault.bank-hang", "");
+        isHanging = true;
+    }
+
+    boolean isHanging() {
+        return isHanging;
+    }
+
+    /** Answers every read of the log, and no other request, with 429 and {@code retryAfterMs}. */
+    public void throttleLog(long retryAfterMs) {
+        logRetryAfterMs = retryAfterMs;
+    }
+
+    long getLogRetryAfterMs() {
+        return logRetryAfterMs;
+    }
+
     public void clearFaults() {
+        isHanging = false;
+        logRetryAfterMs = 0;
         faults = BankFaults.NONE;
         disconnectedGateways.clear();
         isRoutedToSandbox = false;

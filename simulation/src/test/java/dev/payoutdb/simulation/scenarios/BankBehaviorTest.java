@@ -182,7 +182,8 @@ class BankBehaviorTest extends Scenario {
     @Test
     void keepsPayoutsPendingIfFundsEndWhileTheyAreSentSingly() {
         start(2, new ClusterConfig().setBankLimits(100, 2));
-        List<String> keys = writeBacklog(12);
+        // One request must have all payouts, and a disconnection leaves some in abandoned batches.
+        List<String> keys = writeWhilePaused(() -> writePayouts(12));
         keys.forEach(bank::rejectPayout);
         runUntil("the bank rejects a request", () -> countPath("bank.rejected") > 0);
         bank.acceptAllPayouts();

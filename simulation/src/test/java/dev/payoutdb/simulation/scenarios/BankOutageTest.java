@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
@@ -293,9 +294,6 @@ class BankOutageTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A gateway that got no batch states that the bank was available",
-            withExceptions = AssertionError.class)
     void waitsForTheLagBoundAfterAnOutageThatAnIdleGatewayMissed() {
         runSetUp(() -> {
             startWithRareReads(SEED, LAG_BOUND_MS);
@@ -313,6 +311,231 @@ class BankOutageTest extends Scenario {
         cluster.runFor(LAG_BOUND_MS - 1_000);
 
         assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) == null);
+    }
+
+    @SeededTest
+    void waitsForTheLagBoundAfterAHangThatOnlyOneGatewayNoticed(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        cluster.runFor(OUTAGE_MS);
+        // The other gateways get no batch, so they send no probe.
+        List<PacketFilter> filters = cluster.getMachines(ProcessKind.GATEWAY).stream()
+                .skip(1)
+                .map(gateway -> network.dropPackets(matchTo(gateway, MessageCase.HANDOVER)
+                        .and(Scenario::isBatchHandover)
+                        .or(matchTo(gateway, MessageCase.RECEIPT_READ))))
+                .toList();
+        bank.hang();
+        writeRequests();
+        cluster.runFor(2 * OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+
+        bank.clearFaults();
+        filters.forEach(PacketFilter::remove);
+
+        assertPaidOnce();
+    }
+
+    /** A batch that was never written may have named the payouts. */
+    private void assertPaidOnce() {
+        cluster.runFor(2 * LAG_BOUND_MS);
+        requests.forEach(request -> awaitState(request.getIdempotencyKey(), PayoutState.PAID));
+        awaitState(writePayout(), PayoutState.PAID);
+    }
+
+    @SeededTest
+    void keepsSendingWhileOneGatewayCannotReachTheBank(long seed) {
+        startWithRareReads(seed, 300_000);
+        bank.setConnected("gateway-central", false);
+        for (int count = 0; count < 3; count++) {
+            cluster.runFor(OUTAGE_MS);
+
+            String key = writePayout();
+
+            cluster.runUntil("the payout is sent", 1_000, () -> bank.findReceipt(key) != null);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForTheLagBoundAfterAPause(boolean failsOver) {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        operator.setOutboxPaused(0, true);
+        cluster.runFor(1_000);
+        writeRequests();
+        payManually(LAG_BOUND_MS);
+        if (failsOver) {
+            network.dropPackets(matchNewAppends(LogRecord.KindCase.BANK_UPDATE)
+                    .and(packet -> packet.source().equals(firstPrimary.getName())));
+        }
+
+        operator.setOutboxPaused(0, false);
+
+        runUntil(
+                "the resume is applied",
+                () -> !firstPrimary.getNode().getState().getHeader().getOutboxPaused());
+        if (failsOver) {
+            awaitPromotionAfter(firstPrimary::crash);
+        } else {
+            String key = writePayout();
+            cluster.runUntil("the later payout is sent", 2_000, () -> bank.findReceipt(key) != null);
+        }
+        assertPaidByTheManualReceipts();
+    }
+
+    @Test
+    void keepsSendingWhileTheBankThrottlesItsLog() {
+        start(SEED, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 300_000));
+        awaitState(writePayout(), PayoutState.PAID);
+        bank.throttleLog(LAG_BOUND_MS);
+        for (int count = 0; count < 10; count++) {
+            cluster.runFor(OUTAGE_MS);
+
+            String key = writePayout();
+
+            cluster.runUntil("the payout is sent", 1_000, () -> bank.findReceipt(key) != null);
+        }
+    }
+
+    /** The bank is never available for a whole lag bound. */
+    private void runFlappingBank(long outageMs, long availableMs) {
+        for (long elapsedMs = 0; elapsedMs < 3 * LAG_BOUND_MS; elapsedMs += outageMs + availableMs) {
+            setBankConnected(false);
+            cluster.runFor(outageMs);
+            setBankConnected(true);
+            cluster.runFor(availableMs);
+        }
+    }
+
+    @Test
+    void sendsLaterPayoutsWhileLongOutagesRecur() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        runFlappingBank(OUTAGE_MS, OUTAGE_MS);
+
+        String key = writePayout();
+
+        cluster.runUntil("the payout is sent", 1_000, () -> bank.findReceipt(key) != null);
+    }
+
+    @Test
+    void sendsEarlierPayoutsWhileShortOutagesRecur() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        runOutage(2_000);
+
+        runFlappingBank(1_500, 3_000);
+
+        assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) != null);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each outage may hide a manual delivery for one lag bound",
+            withExceptions = AssertionError.class)
+    void sendsEarlierPayoutsWhileLongOutagesRecur() {
+        runSetUp(() -> {
+            startWithRareReads(SEED, LAG_BOUND_MS);
+            runOutage(OUTAGE_MS);
+            runFlappingBank(OUTAGE_MS, OUTAGE_MS);
+        });
+
+        assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) != null);
+    }
+
+    @SeededTest
+    void trustsRefusalsAfterRefusedPayoutsWereDeliveredManually(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        writeRequests();
+        cluster.runFor(3_000);
+        operator.setOutboxPaused(0, true);
+        bank.clearFaults();
+        cluster.runFor(1_000);
+        assertThat(firstPrimary.getNode().getState().getOpenBatches().values()).anyMatch(StoredBatch::hasRefusal);
+        payManually(0);
+
+        operator.setOutboxPaused(0, false);
+
+        assertPaidOnce();
+        assertThat(firstPrimary.getNode().getState().getOpenBatches()).isEmpty();
+        assertThat(firstPrimary.listConditionCodes()).doesNotContain("bank_processed_refused_request");
+    }
+
+    @Test
+    void doesNotResendARefusedPayoutWhoseManualReceiptOnlyALookupShows() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        PayoutRequest request = createRequest();
+        String key = write(createSession(), request);
+        cluster.runFor(500);
+        operator.setOutboxPaused(0, true);
+        bank.clearFaults();
+        cluster.runFor(3_000);
+        bank.addForeignReceipt(request);
+        bank.omitFromLog(key);
+
+        operator.setOutboxPaused(0, false);
+
+        cluster.runFor(3 * LAG_BOUND_MS);
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);
+    }
+
+    @Test
+    void keepsWaitingAlthoughAServerStatesALowerLagBound() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setStatedLagBoundMs(LAG_BOUND_MS);
+        cluster.runFor(3_000);
+        runOutage(OUTAGE_MS);
+        payManually(LAG_BOUND_MS);
+        bank.setStatedLagBoundMs(0);
+
+        setBankConnected(true);
+
+        cluster.runFor(3_000);
+        bank.setStatedLagBoundMs(LAG_BOUND_MS);
+        assertPaidByTheManualReceipts();
+    }
+
+    @Test
+    @ExpectedToFail(value = "One refused request is no outage", withExceptions = AssertionError.class)
+    void waitsForTheLagBoundAfterTheResendOfASingleRefusalIsDue() {
+        runSetUp(() -> {
+            startWithRareReads(SEED, LAG_BOUND_MS);
+            bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+            requests = List.of(createRequest());
+            write(createSession(), requests.getFirst());
+            cluster.runFor(LAG_BOUND_MS - 2_000);
+        });
+        String key = requests.getFirst().getIdempotencyKey();
+        boolean wasPending = readPayout(key).getState() == PayoutState.PENDING;
+
+        bank.clearFaults();
+
+        // A manual delivery at this time would be visible only one lag bound later.
+        cluster.runFor(LAG_BOUND_MS - 1_000);
+        assertThat(wasPending && bank.findReceipt(key) != null).isFalse();
+    }
+
+    @Test
+    void sendsNoTrialPayoutThatWasJustDeliveredManually() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        List<PayoutRequest> written =
+                Stream.generate(this::createRequest).limit(20).toList();
+        for (PayoutRequest request : written) {
+            write(createSession(), request);
+            cluster.runFor(500);
+        }
+        cluster.runFor(LAG_BOUND_MS - 2_000);
+        requests = written.stream()
+                .filter(request -> readPayout(request.getIdempotencyKey()).getState() == PayoutState.PENDING)
+                .toList();
+        assertThat(requests).isNotEmpty();
+        payManually(LAG_BOUND_MS);
+
+        bank.clearFaults();
+
+        cluster.runFor(2 * LAG_BOUND_MS);
+        requests = written;
+        assertPaidOnce();
     }
 
     @Test

@@ -66,6 +66,9 @@ class CancellationTest extends ForcedScenario {
     @SeededTest
     void letsEitherTheCancellationOrTheBatchWin(long seed) {
         start(seed);
+        // The batch then follows the resume without a wait.
+        bank.setStatedLagBoundMs(0);
+        cluster.runFor(2_000);
         Map<PayoutRequest, Code> codes = new LinkedHashMap<>();
         for (int resumeDelayMs = 0; resumeDelayMs < 300; resumeDelayMs += 5) {
             operator.setOutboxPaused(0, true);

@@ -318,6 +318,8 @@ class RefusalTest extends Scenario {
         }
         List<String> keys = new ArrayList<>(writeWhilePaused(() -> writePayouts(150)));
         bank.rejectPayout(keys.remove(rejectedIndex));
+        // The wait after the resume.
+        cluster.runFor(LAG_BOUND_MS);
 
         cluster.runFor(LAG_BOUND_MS + TIMEOUT_MS);
         assertThat(bank.getReceipts()).hasSizeGreaterThanOrEqualTo(150 - 32);
@@ -343,7 +345,8 @@ class RefusalTest extends Scenario {
                 bank.setFaults(BankFaults.createRefusals(1, 0, 0));
             }
         });
-        runUntil("the bank throttles", () -> countPath("bank.throttled") > 0);
+        // The payouts wait for the lag bound after the resume.
+        cluster.runUntil("the bank throttles", LAG_BOUND_MS + TIMEOUT_MS, () -> countPath("bank.throttled") > 0);
         bank.setFaults(BankFaults.NONE);
         if (failsOver) {
             setBankConnected(false);

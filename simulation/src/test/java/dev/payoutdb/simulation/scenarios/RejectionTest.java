@@ -83,7 +83,7 @@ class RejectionTest extends Scenario {
     }
 
     @SeededTest
-    void sendsRejectedPayoutsAtOnceAfterAResume(long seed) {
+    void sendsRejectedPayoutsOneLagBoundAfterAResume(long seed) {
         start(seed);
         String key = writeRejectedPayout();
         awaitBackoff(key, 20_000);
@@ -93,6 +93,8 @@ class RejectionTest extends Scenario {
         cluster.runFor(500);
         operator.setOutboxPaused(0, false);
 
+        cluster.runFor(cluster.getTopology().getSetting(Setting.RECEIPT_LAG_BOUND_MS));
+        assertThat(bank.findReceipt(key)).isNull();
         cluster.runUntil("the payout is sent", 2_000, () -> bank.findReceipt(key) != null);
     }
 

@@ -348,7 +348,7 @@ public final class HttpBankProvider implements BankProvider {
 
     private Future<Reply> fetchLogPage(String startParameter, int pageSize) {
         logPageSize = pageSize;
-        return client.sendGet("/v1/receipts?limit=" + pageSize + startParameter, readTimeout, MAX_READ_BYTES)
+        return client.sendGet(ProviderHttpClient.LOG_PATH + pageSize + startParameter, readTimeout, MAX_READ_BYTES)
                 .map(reply -> {
                     if (reply.status() == STATUS_OK && reply.body().length() <= MAX_READ_BYTES / PAGE_SIZE_FACTOR) {
                         logPageSize = Math.min(MAX_LOG_PAGE_SIZE, pageSize * PAGE_SIZE_FACTOR);
@@ -369,7 +369,7 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         Supplier<Future<ReadResult>> sendProbe = () -> idempotencyKeys.isEmpty()
-                ? client.sendGet("/v1/receipts?limit=1", probeTimeout, MAX_READ_BYTES)
+                ? client.sendGet(ProviderHttpClient.LOG_PATH + 1, probeTimeout, MAX_READ_BYTES)
                         .compose(this::decodeLogPage)
                 : fetchLookup(idempotencyKeys, "", new ArrayList<>(), new HashSet<>(), probeTimeout);
         boolean readsLimits = loop.monotonicMillis() >= limitsDueAtMs;

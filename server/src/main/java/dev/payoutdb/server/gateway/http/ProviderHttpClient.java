@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProviderHttpClient {
     static final String LIMITS_PATH = "/v1/limits";
+    static final String LOG_PATH = "/v1/receipts?limit=";
 
     /** Long, because a late answer settles its payouts, and a timeout leaves them to lookups. */
     private static final long SUBMIT_TIMEOUT_MS = 120_000;
@@ -231,10 +232,13 @@ final class ProviderHttpClient {
                 id, previous.changeCount() + (previous.id() == null || id.equals(previous.id()) ? 0 : 1));
     }
 
-    private void recordReply(Reply reply) {
+    private void recordReply(Reply reply, RequestOptions options) {
         pool.recordReply();
         limits.updateLimits(reply, 0);
-        if (reply.status() != ProviderExchange.STATUS_OK) {
+        // The caller obeys the throttling of the log, which may have a quota of its own.
+        boolean throttlesLog = reply.status() == ProviderExchange.STATUS_THROTTLED
+                && options.getURI().contains(LOG_PATH);
+        if (reply.status() != ProviderExchange.STATUS_OK && !throttlesLog) {
             pacer.pauseRequests(reply.getRetryAfterMs(), "The provider sent Retry-After with " + reply.describeError());
         }
     }
@@ -248,7 +252,7 @@ final class ProviderHttpClient {
             ReplyDecoder<T> decoder,
             Function<HttpClientRequest, Future<?>> runExchange) {
         Future<Decoded<T>> decoded = exchange.getResult().compose(reply -> {
-            recordReply(reply);
+            recordReply(reply, options);
             // A load balancer may answer for the limits.
             if (reply.status() == ProviderExchange.STATUS_OK
                     && !options.getURI().endsWith(LIMITS_PATH)) {

@@ -44,6 +44,9 @@ public final class BankOutages {
 
     private long earlierReadAfterMs = NEVER_MS;
 
+    /** As {@link #earlierReadAfterMs}, without the short outages. */
+    private long earlierLongReadAfterMs = NEVER_MS;
+
     /** Starts with a bank that was available until {@code availableUntilMs}, and needs no read for that time. */
     public BankOutages(long availableUntilMs) {
         this.availableUntilMs = availableUntilMs;
@@ -61,6 +64,7 @@ public final class BankOutages {
         if (sinceMs > availableUntilMs) {
             if (availableSinceMs <= previousUntilMs || availableUntilMs - availableSinceMs >= MIN_PERIOD_MS) {
                 earlierReadAfterMs = getReadAfterMs(bounds);
+                earlierLongReadAfterMs = getLongReadAfterMs(bounds);
                 previousUntilMs = availableUntilMs;
                 firstFailureAtMs = failureTimesMsByGateway.values().stream()
                         .filter(timeMs -> timeMs >= previousUntilMs - MAX_DETECTION_SPREAD_MS)
@@ -102,13 +106,25 @@ public final class BankOutages {
 
     void requireReadAfter(long timeMs) {
         earlierReadAfterMs = Math.max(earlierReadAfterMs, timeMs);
+        earlierLongReadAfterMs = Math.max(earlierLongReadAfterMs, timeMs);
+    }
+
+    private long getLastOutageMs() {
+        return availableSinceMs - Math.min(previousUntilMs, firstFailureAtMs);
+    }
+
+    /** As {@link #getReadAfterMs}, without the outages that were shorter than {@code minOutageMs}. */
+    long getLongReadAfterMs(Bounds bounds) {
+        boolean isLong = availableSinceMs > previousUntilMs && getLastOutageMs() >= bounds.minOutageMs();
+        return Math.max(earlierLongReadAfterMs, isLong ? availableSinceMs + bounds.lagBoundMs() : NEVER_MS);
     }
 
     /** Returns the earliest start of a read of the bank's log that shows every payment from the outages that have ended. */
     public long getReadAfterMs(Bounds bounds) {
-        long outageMs = availableSinceMs - Math.min(previousUntilMs, firstFailureAtMs);
         return Math.max(
                 earlierReadAfterMs,
-                availableSinceMs > previousUntilMs ? availableSinceMs + bounds.computeWaitMs(outageMs) : NEVER_MS);
+                availableSinceMs > previousUntilMs
+                        ? availableSinceMs + bounds.computeWaitMs(getLastOutageMs())
+                        : NEVER_MS);
     }
 }

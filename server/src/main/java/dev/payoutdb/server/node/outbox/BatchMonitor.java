@@ -51,6 +51,7 @@ public final class BatchMonitor {
     private final ShardState state;
     private final BatchSizeLimit sizeLimit;
     private final RefusalVerifier refusals;
+    private final TrialPayout trial;
     private final RecorderQueries recorders;
     private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
 
@@ -78,6 +79,7 @@ public final class BatchMonitor {
     public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog, Outbox outbox) {
         sizeLimit = outbox.getSizeLimit();
         refusals = outbox.getRefusals();
+        trial = outbox.getTrial();
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -147,6 +149,7 @@ public final class BatchMonitor {
             boolean isLate = position <= inheritedThroughPosition || ageMs >= deadlineMs;
             if (isLate
                     && !refusals.isRefused(position)
+                    && !trial.isWithheld(position)
                     && !closingBatches.containsKey(position)
                     && (queriesOverdue || !batch.getOverdue())) {
                 queries.computeIfAbsent(
@@ -210,7 +213,7 @@ public final class BatchMonitor {
 
     private void receiveStatus(long position, OutboxBatch batch, PullStatus status) {
         boolean wasUnfenced = unfencedPositions.remove(position);
-        if (refusals.isRefused(position) || closingBatches.containsKey(position)) {
+        if (refusals.isRefused(position) || trial.isWithheld(position) || closingBatches.containsKey(position)) {
             return;
         }
         boolean awaitsRecorder =

@@ -21,14 +21,18 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops new batches after an outage of the bank or a pause of the outbox, until the bank's log has been read. An unread outage is
- * committed, so that a later primary waits too. See journal/bank-outages.md.
+ * Holds the payouts that were pending during an outage of the bank or a pause of the outbox, until the bank's log has been read past the
+ * lag bound. An outage that the gateways' periods or the submissions show also stops later payouts, but only for one lag bound, so that a bank that flaps
+ * still gets them. An unread outage is committed, so that a later primary waits too. See journal/bank-outages.md.
  */
 public final class OutageGuard {
     private static final long CHECK_INTERVAL_MS = 250;
 
     /** A shard that hears no gateway for this long beyond the failure timeout has had an outage, even with a healthy bank. */
     private static final long MAX_SILENCE_MS = 60_000;
+
+    /** An acceptance within this time refutes a gateway's failure, and saves the read. */
+    private static final long REFUTATION_DELAY_MS = 1_000;
 
     private static final long MIN_HIDDEN_PAUSE_MS = 1_000;
     private static final long REPORT_DELAY_MS = 5_000;
@@ -47,14 +51,36 @@ public final class OutageGuard {
 
     private final HiddenPauseClock pauseClock;
 
+    private final GatewayFailures failures = new GatewayFailures();
+
     private BankOutages outages;
     private @Nullable LogReader logReader;
 
-    /** Has only the lag bound that the bank stated last. */
+    /** Has only the lag bound that the bank stated last, or the highest since a wait began. */
     private ReceiptPage statedLagBound = ReceiptPage.getDefaultInstance();
 
     private long coveredUntilMs = NEVER_MS;
     private long failingSinceMs = Long.MAX_VALUE;
+
+    /** The payouts up to this commit position wait for the read at {@link #getHeldUntilMs}. It is 0 if none does. */
+    private long heldPosition;
+
+    /** The end of the last pause, or of the last outage that {@link #failures} showed. */
+    private long heldSinceMs = NEVER_MS;
+
+    /** The applied position at the last check but one. Nobody has had the time to deliver a later payout. */
+    private long checkedPosition;
+
+    private long nextCheckedPosition;
+
+    /** The last result of {@link BankOutages#getReadAfterMs}. */
+    private long outagesReadAfterMs = NEVER_MS;
+
+    /** The end of the first outage since all were read. */
+    private long firstOutageEndMs = NEVER_MS;
+
+    private long lastLongOutageAtMs = NEVER_MS;
+    private long lastPullAtMs = NEVER_MS;
 
     /** The end of a short run of lost requests, until this shard has read the log since. */
     private long ownReadAfterMs = NEVER_MS;
@@ -63,6 +89,7 @@ public final class OutageGuard {
     private long firstRefusalAtMs = Long.MAX_VALUE;
 
     private long lastRefusalAtMs = NEVER_MS;
+
     private boolean isAppending;
 
     private boolean wasBankUnused;
@@ -83,7 +110,13 @@ public final class OutageGuard {
             long nowMs = context.getMonotonicMs();
             outages = new BankOutages(inherited == UnreadOutage.LONG_OUTAGE ? NEVER_MS : nowMs - 1);
             outages.establishOutage(nowMs);
+            if (inherited == UnreadOutage.LONG_OUTAGE) {
+                // The outage may go on, and only idle gateways may have stated their availability.
+                failures.recordFailure(NEVER_MS, nowMs - REFUTATION_DELAY_MS);
+            }
         }
+        checkedPosition = state.getApplied().getPosition();
+        nextCheckedPosition = checkedPosition;
 
         scope.repeat(CHECK_INTERVAL_MS, this::commitUnreadOutage);
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
@@ -93,16 +126,24 @@ public final class OutageGuard {
     public void recordAvailability(String gateway, BankAvailability availability) {
         observeSilence();
         if (availability.hasDurationMs()) {
-            statedLagBound = availability.hasReceiptLagBoundMs()
+            outages.recordAvailability(context.getMonotonicMs(), availability.getDurationMs(), getBounds());
+            ReceiptPage stated = availability.hasReceiptLagBoundMs()
                     ? ReceiptPage.newBuilder()
                             .setReceiptLagBoundMs(availability.getReceiptLagBoundMs())
                             .build()
                     : ReceiptPage.getDefaultInstance();
-            outages.recordAvailability(context.getMonotonicMs(), availability.getDurationMs(), getBounds());
+            // A new adapter has proven no identity yet, so a sandbox can state a bound. That must not shorten a wait.
+            boolean isWaiting = heldPosition > 0 || coveredUntilMs < outages.getReadAfterMs(getBounds());
+            if (!isWaiting
+                    || !statedLagBound.hasReceiptLagBoundMs()
+                    || ReceiptLag.getBoundMs(context, stated) > statedLagBound.getReceiptLagBoundMs()) {
+                statedLagBound = stated;
+            }
         } else {
             outages.recordUnavailability(context.getMonotonicMs(), getBounds());
         }
         outages.recordGatewayState(gateway, availability.hasDurationMs(), context.getMonotonicMs());
+        failures.recordStatement(gateway, availability, context.getMonotonicMs());
     }
 
     /** Records whether the shard's submissions fail in succession. Only an answered one shows the end of such an outage. */
@@ -120,13 +161,17 @@ public final class OutageGuard {
         failingSinceMs = areFailing ? Math.min(failingSinceMs, nowMs) : Long.MAX_VALUE;
     }
 
+    void recordPull() {
+        lastPullAtMs = context.getMonotonicMs();
+    }
+
     void recordRefusal() {
         lastRefusalAtMs = context.getMonotonicMs();
         firstRefusalAtMs = Math.min(firstRefusalAtMs, lastRefusalAtMs);
     }
 
     /** Returns whether the bank has refused every submission for so long that only single trial payouts may be sent. */
-    boolean areAllSubmissionsRefused() {
+    private boolean areAllSubmissionsRefused() {
         return firstRefusalAtMs <= lastRefusalAtMs - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
     }
 
@@ -136,11 +181,57 @@ public final class OutageGuard {
             outages.requireReadAfter(context.getMonotonicMs() + getBounds().lagBoundMs());
         }
         firstRefusalAtMs = Long.MAX_VALUE;
+        recordAnswer();
     }
 
-    /** Stops new batches until a read that begins now has ended. */
-    public void requireRead() {
+    private void recordAnswer() {
+        if (isBankSilent()) {
+            holdPendingPayouts();
+        }
+        failures.recordAnswer(context.getMonotonicMs());
+    }
+
+    /** Returns whether the bank has answered nothing for {@code min_bank_outage_ms} since a gateway failed. */
+    private boolean isBankSilent() {
+        return failures.hasFailedSince(context.getMonotonicMs() - context.getSetting(Setting.MIN_BANK_OUTAGE_MS));
+    }
+
+    void recordResume() {
+        failures.restartFailure(context.getMonotonicMs());
         outages.requireReadAfter(context.getMonotonicMs());
+        observeOutages(getBounds());
+        holdPendingPayouts();
+    }
+
+    private void holdPendingPayouts() {
+        if (state.getHeader().getPendingCount() > 0 || !state.getOpenBatches().isEmpty()) {
+            heldPosition = state.getApplied().getPosition();
+            heldSinceMs = context.getMonotonicMs();
+            lastLongOutageAtMs = context.getMonotonicMs();
+        }
+    }
+
+    /** Returns the commit position up to which no payout may be sent, as of the last {@link #permitsBatch}. */
+    long getHeldPosition() {
+        return isBankSilent() ? Math.max(heldPosition, checkedPosition) : heldPosition;
+    }
+
+    /** Returns whether every submission has failed or was refused for {@code min_bank_outage_ms}, so that a batch is a trial. */
+    boolean areSubmissionsDown() {
+        return areAllSubmissionsRefused()
+                || failingSinceMs <= context.getMonotonicMs() - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+    }
+
+    /** Returns whether the state has every payment that the bank got until the monotonic {@code timeMs}. Otherwise it starts a due read. */
+    boolean requestReadPastLagBound(long timeMs) {
+        long readAfterMs = timeMs + getBounds().lagBoundMs();
+        return context.getMonotonicMs() >= readAfterMs
+                && requireNonNull(logReader).requestOwnCoverage(readAfterMs);
+    }
+
+    /** Returns whether someone has had a reason to deliver pending payouts by other means since the monotonic {@code timeMs}. */
+    boolean hadLongOutageSince(long timeMs) {
+        return lastLongOutageAtMs >= timeMs || state.getHeader().getOutboxPaused();
     }
 
     private BankOutages.Bounds getBounds() {
@@ -162,6 +253,8 @@ public final class OutageGuard {
                 pauseClock.pollHiddenNanos(context.environment().loop().nanoTime()) - earlierNanos);
         if (pauseMs >= MIN_HIDDEN_PAUSE_MS) {
             outages.requireReadAfter(context.getMonotonicMs() + getBounds().computeWaitMs(pauseMs));
+            // Clients repeat the payouts of that time, so later payouts must wait in full.
+            firstOutageEndMs = context.getMonotonicMs();
         }
     }
 
@@ -171,35 +264,74 @@ public final class OutageGuard {
                 && !state.hasReadReceiptLog(state.getConfiguration().getProvider());
         if (isBankUnused || wasBankUnused) {
             outages = new BankOutages(context.getMonotonicMs());
+            failures.recordAnswer(context.getMonotonicMs());
         }
         wasBankUnused = isBankUnused;
     }
 
-    /** Returns whether the state has every payment that the bank can have got during an outage. Otherwise it starts a due read. */
+    private void observeOutages(BankOutages.Bounds bounds) {
+        long nowMs = context.getMonotonicMs();
+        long readAfterMs = outages.getReadAfterMs(bounds);
+        if (readAfterMs > Math.max(outagesReadAfterMs, coveredUntilMs)) {
+            firstOutageEndMs = coveredUntilMs >= outagesReadAfterMs ? nowMs : firstOutageEndMs;
+            heldPosition = state.getApplied().getPosition();
+        }
+        outagesReadAfterMs = readAfterMs;
+        failures.findReportTimeMs().ifPresent(reportedAtMs -> {
+            // An answered read is of no use while no gateway can send.
+            if (lastPullAtMs - reportedAtMs >= REFUTATION_DELAY_MS
+                    && requireNonNull(logReader).requestOwnCoverage(reportedAtMs)) {
+                recordAnswer();
+            }
+        });
+    }
+
+    /** Returns the earliest read that lets any payout be sent. */
+    private long getStoppedUntilMs(BankOutages.Bounds bounds) {
+        return Math.min(outages.getReadAfterMs(bounds), firstOutageEndMs + bounds.lagBoundMs());
+    }
+
+    /** Returns the earliest read that releases the held payouts. Only a long outage extends their wait beyond that of the others. */
+    private long getHeldUntilMs(BankOutages.Bounds bounds) {
+        long heldUntilMs = heldSinceMs == NEVER_MS ? NEVER_MS : heldSinceMs + bounds.lagBoundMs();
+        return Math.max(heldUntilMs, Math.max(outages.getLongReadAfterMs(bounds), getStoppedUntilMs(bounds)));
+    }
+
+    /** Returns whether the payouts after {@link #getHeldPosition} may be sent. It also starts a due read. */
     boolean permitsBatch() {
         skipOutagesBeforeFirstRead();
         observeHiddenPause();
-        long readAfterMs = outages.getReadAfterMs(getBounds());
+        BankOutages.Bounds bounds = getBounds();
+        observeOutages(bounds);
+        long stoppedUntilMs = getStoppedUntilMs(bounds);
+        long releaseAtMs = getHeldUntilMs(bounds);
+        long readAfterMs = coveredUntilMs >= releaseAtMs
+                ? outagesReadAfterMs
+                : context.getMonotonicMs() >= releaseAtMs ? releaseAtMs : stoppedUntilMs;
         if (coveredUntilMs < readAfterMs
                 && context.getMonotonicMs() >= readAfterMs
                 && requireNonNull(logReader).requestClusterCoverage(readAfterMs)) {
             coveredUntilMs = readAfterMs;
         }
+        heldPosition = coveredUntilMs >= releaseAtMs ? 0 : heldPosition;
         if (ownReadAfterMs != NEVER_MS && requireNonNull(logReader).requestOwnCoverage(ownReadAfterMs)) {
             ownReadAfterMs = NEVER_MS;
         }
-        return coveredUntilMs >= readAfterMs && ownReadAfterMs == NEVER_MS && !outages.isOutageEstablished();
+        return coveredUntilMs >= stoppedUntilMs && ownReadAfterMs == NEVER_MS && !outages.isOutageEstablished();
     }
 
     private void commitUnreadOutage() {
         observeSilence();
-        boolean isRead = permitsBatch();
+        boolean isRead = permitsBatch() && heldPosition == 0;
+        checkedPosition = nextCheckedPosition;
+        nextCheckedPosition = state.getApplied().getPosition();
         long nowMs = context.getMonotonicMs();
         BankOutages.Bounds bounds = getBounds();
         boolean isLong = outages.isOutageEstablished()
-                || areAllSubmissionsRefused()
-                || failingSinceMs <= nowMs - bounds.minOutageMs()
-                || outages.getReadAfterMs(bounds) - nowMs > bounds.minOutageMs();
+                || areSubmissionsDown()
+                || isBankSilent()
+                || getHeldUntilMs(bounds) - nowMs > bounds.minOutageMs();
+        lastLongOutageAtMs = isLong ? nowMs : lastLongOutageAtMs;
         UnreadOutage outage =
                 isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
         if (!isAppending && outage != state.getHeader().getBank().getUnreadOutage()) {
@@ -212,7 +344,10 @@ public final class OutageGuard {
     }
 
     private void reportConditions(Conditions.Sink sink) {
-        long readAfterMs = outages.getReadAfterMs(getBounds());
+        long stoppedUntilMs = getStoppedUntilMs(getBounds());
+        boolean isStopped = coveredUntilMs < stoppedUntilMs;
+        long readAfterMs = getHeldUntilMs(getBounds());
+        String scope = isStopped && stoppedUntilMs == readAfterMs ? "Nothing is sent" : "No earlier payout is sent";
         long remainingMs = readAfterMs - context.getMonotonicMs();
         String provider = state.getConfiguration().getProvider();
         // The first read, and a ledger's, report their own waits.
@@ -228,10 +363,10 @@ public final class OutageGuard {
                 Severity.CRITICAL,
                 "shard " + context.shard(),
                 remainingMs > 0
-                        ? "Nothing is sent for another %d s, because the receipt log of %s may not show the manual payments of its outage yet."
-                                .formatted(Math.ceilDiv(remainingMs, 1_000), provider)
-                        : "Nothing is sent, because the receipt log of %s has not been read since an outage or a pause."
-                                .formatted(provider),
+                        ? "%s for another %d s, because the receipt log of %s may not show the manual payments of an outage or a pause yet."
+                                .formatted(scope, Math.ceilDiv(remainingMs, 1_000), provider)
+                        : "%s, because the receipt log of %s has not been read since an outage or a pause."
+                                .formatted(scope, provider),
                 "Stop all manual payments, and wait. Sending resumes by itself once the log is read. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
     }
 }

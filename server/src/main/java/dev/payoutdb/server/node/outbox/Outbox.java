@@ -54,6 +54,7 @@ public final class Outbox implements StateListener {
     private final RefusalVerifier refusals;
 
     private final RejectionPolicy rejections;
+    private final TrialPayout trial;
 
     private boolean draining;
     private boolean wasPaused;
@@ -76,9 +77,9 @@ public final class Outbox implements StateListener {
         scanTimer = new CoalescingTimer(scope::schedule);
         this.commitLog = commitLog;
         state = context.getState();
+        trial = new TrialPayout(context, commitLog, outageGuard);
         pullers = new Pullers(context, this::recordAcceptance);
-        refusals = new RefusalVerifier(
-                context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard::recordRefusal);
+        refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard);
         replacements = new ReplacementGate(state, scope, context::getMonotonicMs, this::sendReplacements);
         queue = new SendQueue(
                 state,
@@ -89,6 +90,10 @@ public final class Outbox implements StateListener {
 
     RefusalVerifier getRefusals() {
         return refusals;
+    }
+
+    TrialPayout getTrial() {
+        return trial;
     }
 
     BatchSizeLimit getSizeLimit() {
@@ -132,6 +137,7 @@ public final class Outbox implements StateListener {
         if (request.getPull().hasBankAvailability()
                 && request.getPull().getProvider().equals(providerInForce.get())) {
             outageGuard.recordAvailability(gateway, request.getPull().getBankAvailability());
+            outageGuard.recordPull();
         }
         if (started) {
             refusals.exchangeFalseRefusalVersion(gateway, request.getPull().getFalseRefusalVersion());
@@ -148,7 +154,7 @@ public final class Outbox implements StateListener {
         boolean isPaused = state.getHeader().getOutboxPaused();
         if (wasPaused && !isPaused) {
             // An operator may have paid by other means, or corrected the cause of rejections.
-            outageGuard.requireRead();
+            outageGuard.recordResume();
             queue.endBackoffs();
         }
         wasPaused = isPaused;
@@ -192,7 +198,7 @@ public final class Outbox implements StateListener {
                     "shard " + context.shard(),
                     "The bank has rejected the requests of %d payouts. They stay pending, and are sent again within an hour."
                             .formatted(rejectedCount),
-                    "Read the bank's errors with 'payoutdb rejected list'. Correct a cause at the bank, such as a lack of funds, and then pause and resume the outbox to send them at once. Cancel and replace a bad payout.");
+                    "Read the bank's errors with 'payoutdb rejected list'. Correct a cause at the bank, such as a lack of funds, and then pause and resume the outbox to send them after one lag bound. Cancel and replace a bad payout.");
         }
     }
 
@@ -215,15 +221,22 @@ public final class Outbox implements StateListener {
     }
 
     private void appendBatches() {
-        if (!hasDuePayouts() || draining || !commitLog.acceptsBatches()) {
+        if (!(hasDuePayouts() || trial.exists()) || draining || !commitLog.acceptsBatches()) {
             return;
         }
         // A new provider may have receipts of an earlier system.
         if (!state.hasReadReceiptLog(providerInForce.get()) || !outageGuard.permitsBatch()) {
             return;
         }
+        queue.setHeldPosition(outageGuard.getHeldPosition());
         Puller puller = pullers.findNextSender(providerInForce.get());
-        boolean isFull = refusals.isFull() || outageGuard.areAllSubmissionsRefused();
+        if (outageGuard.areSubmissionsDown()) {
+            if (puller != null) {
+                appendTrialBatch(puller);
+            }
+            return;
+        }
+        boolean isFull = refusals.isFull();
         while (puller != null
                 && hasDuePayouts()
                 && (!isFull || refusals.takeProbePermit())
@@ -235,8 +248,21 @@ public final class Outbox implements StateListener {
                 continueScanLater();
                 return;
             }
-            commitBatch(puller, puller.held.removeFirst(), keys);
+            commitBatch(puller, keys, false);
             puller = pullers.findNextSender(providerInForce.get());
+        }
+    }
+
+    private void appendTrialBatch(Puller puller) {
+        if (!trial.exists()) {
+            List<String> keys = reserveBatch(1);
+            if (!keys.isEmpty()) {
+                trial.withholdBatch(commitBatch(puller, keys, true), keys);
+            }
+        } else if (trial.isReady() && refusals.takeProbePermit()) {
+            List<String> keys = trial.releaseBatch();
+            queue.reserveKeys(keys);
+            commitBatch(puller, keys, false);
         }
     }
 
@@ -270,7 +296,8 @@ public final class Outbox implements StateListener {
         }
     }
 
-    private void commitBatch(Puller puller, HeldPull held, List<String> keys) {
+    private long commitBatch(Puller puller, List<String> keys, boolean withholds) {
+        HeldPull held = puller.held.removeFirst();
         Envelope request = held.request();
         PullId pull = request.getPull().getPull();
         puller.unappliedSequences.add(pull.getSequence());
@@ -287,8 +314,9 @@ public final class Outbox implements StateListener {
             StoredBatch batch = state.getOpenBatches().get(position);
             List<String> members = batch == null ? List.of() : batch.getBatch().getIdempotencyKeysList();
             queue.release(keys, members.size());
-            handOver(puller, held, position, members);
+            handOver(puller, held, position, withholds ? List.of() : members);
         });
+        return position;
     }
 
     private void handOver(Puller puller, HeldPull held, long batchPosition, List<String> members) {
@@ -348,6 +376,10 @@ public final class Outbox implements StateListener {
     }
 
     private void expirePulls() {
+        if (draining || state.getHeader().getOutboxPaused() || !outageGuard.areSubmissionsDown()) {
+            trial.releaseBatch();
+        }
+        queue.setHeldPosition(outageGuard.getHeldPosition());
         queue.releaseDuePayouts();
         long oldestMs = context.getMonotonicMs() - context.getSetting(Setting.PULL_HOLD_MS);
         for (Puller puller : pullers.getAll()) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.outbox;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
+import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
 import dev.payoutdb.core.proto.BatchQuery;
@@ -23,6 +24,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ReceiptLag;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.BankState;
+import dev.payoutdb.server.node.state.OriginRules;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
@@ -49,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * proxy may refuse a request that it has processed. Only a lookup after the lag bound counts, because later
  * requests can overtake the refused one. The refusal is committed first, so any later primary and gateway can verify it.
  *
- * <p>A lookup that finds a receipt stops all such resends. That is committed too, and the gateways pass it on to the other
+ * <p>A lookup that finds a receipt stops all such resends, unless a manual delivery explains it. That is committed too, and the gateways pass it on to the other
  * shards. See journal/refused-requests.md.
  */
 final class RefusalVerifier {
@@ -143,8 +145,7 @@ final class RefusalVerifier {
     private final BatchSizeLimit sizeLimit;
     private final RejectionPolicy rejections;
 
-    /** Runs for each refusal that concerns no payout. */
-    private final Runnable onRefusal;
+    private final OutageGuard outageGuard;
 
     private final AdaptiveTimeout lookupTimeout = new AdaptiveTimeout(LOOKUP_TIMEOUT_MS);
 
@@ -173,8 +174,8 @@ final class RefusalVerifier {
             Pullers pullers,
             BatchSizeLimit sizeLimit,
             RejectionPolicy rejections,
-            Runnable onRefusal) {
-        this.onRefusal = onRefusal;
+            OutageGuard outageGuard) {
+        this.outageGuard = outageGuard;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -210,7 +211,7 @@ final class RefusalVerifier {
     void appendRefusal(long position, OutboxBatch batch, Refusal reported) {
         appendedPositions.add(position);
         if (!reported.getConcernsContent()) {
-            onRefusal.run();
+            outageGuard.recordRefusal();
         }
         appendOutcome(BatchOutcome.newBuilder()
                 .setBatchPosition(position)
@@ -470,7 +471,7 @@ final class RefusalVerifier {
                 String key = receipt.getIdempotencyKey();
                 foundKeys.add(key);
                 // A receipt with an unreadable or unknown key counts too, because it may be that of any member.
-                if (memberKeys.contains(key) || !controlKeys.contains(key)) {
+                if ((memberKeys.contains(key) || !controlKeys.contains(key)) && !mayBeManualDelivery(receipt)) {
                     recordFalseRefusal(receipt);
                 }
             }
@@ -491,12 +492,30 @@ final class RefusalVerifier {
             }
         }
 
+        /** An origin tag names the sender. Without one, someone may have delivered a member during an outage or a pause since its refusal. */
+        private boolean mayBeManualDelivery(Receipt receipt) {
+            return members.stream()
+                    .filter(check ->
+                            check.stored.getBatch().getIdempotencyKeysList().contains(receipt.getIdempotencyKey()))
+                    .anyMatch(check -> OriginRules.sendsOrigins(state, provider)
+                            ? OriginTag.excludesCluster(
+                                    receipt.getOrigin(), context.getTopology().getClusterId())
+                            : outageGuard.hadLongOutageSince(check.observedAtMs));
+        }
+
+        /** Returns whether a member would return to the outbox, because the read of the log has not recorded its receipt yet. */
+        private boolean hasUnrecordedReceipt(Check check) {
+            return check.stored.getBatch().getIdempotencyKeysList().stream()
+                    .anyMatch(key -> foundKeys.contains(key)
+                            && state.getPayoutView(key).getReceiptId().isEmpty());
+        }
+
         private void evaluateLookup(Check check, long boundMs) {
             check.lagBoundMs = boundMs;
             check.reportedLagBoundMs = boundMs;
             if (startedAtMs < check.getVisibleAtMs()) {
                 check.dueAtMs = check.getVisibleAtMs();
-            } else if (!foundKeys.containsAll(check.controlKeys)) {
+            } else if (!foundKeys.containsAll(check.controlKeys) || hasUnrecordedReceipt(check)) {
                 retryCheck(check, true);
             } else if (BankState.awaitsRefusalsConfirmation(state)) {
                 check.awaitsConfirmation = true;

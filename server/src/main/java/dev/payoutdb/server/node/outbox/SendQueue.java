@@ -46,8 +46,11 @@ final class SendQueue implements StateListener {
     /** The next entries of the backlog, whose rows are read ahead. */
     private final Deque<IndexEntry> scanned = new ArrayDeque<>();
 
-    /** Every sendable payout is in {@link #fresh} or {@link #scanned}, is reserved, or has a commit position after this one. */
+    /** Every sendable payout that is not held is in {@link #fresh} or {@link #scanned}, is reserved, or has a commit position after this one. */
     private long backlogPosition;
+
+    /** No payout up to this commit position is reserved. The queue forgets those, and finds them in the index once they are released. */
+    private long heldPosition;
 
     private int batchBytes;
 
@@ -96,6 +99,13 @@ final class SendQueue implements StateListener {
                 .forEach(this::addIsolated);
     }
 
+    void setHeldPosition(long position) {
+        if (position < heldPosition) {
+            addToBacklog(position + 1);
+        }
+        heldPosition = position;
+    }
+
     void endBackoffs() {
         backoffs.endBackoffs(wallClockMs.getAsLong());
     }
@@ -130,7 +140,7 @@ final class SendQueue implements StateListener {
 
     /** Returns whether {@link #reserve} has nothing to examine. */
     boolean isEmpty() {
-        return unapplied.isEmpty() && fresh.isEmpty() && !hasBacklog();
+        return (unapplied.isEmpty() || heldPosition > 0) && fresh.isEmpty() && !hasBacklog();
     }
 
     private boolean hasBacklog() {
@@ -150,6 +160,11 @@ final class SendQueue implements StateListener {
         reserveFresh(keys, limit, MAX_BATCH_BYTES);
         readAhead(keys.size() - backlogCount, backlogCount);
         return keys;
+    }
+
+    /** Reserves {@code keys}, which an unapplied record makes sendable. */
+    void reserveKeys(List<String> keys) {
+        reservedKeys.addAll(keys);
     }
 
     /** Reserves up to {@code limit} payouts of rejected requests, and no more than {@code getMaxBatchSize} gives for any of them. */
@@ -193,7 +208,7 @@ final class SendQueue implements StateListener {
     }
 
     private List<IndexEntry> scanBacklog(int limit) {
-        List<IndexEntry> entries = state.scanPending(backlogPosition, limit);
+        List<IndexEntry> entries = state.scanPending(Math.max(backlogPosition, heldPosition), limit);
         backlogPosition = entries.isEmpty() ? NO_BACKLOG : entries.getLast().position();
         scanned.addAll(entries);
         return entries;
@@ -207,7 +222,7 @@ final class SendQueue implements StateListener {
         while (keys.size() < limit && batchBytes < maxBytes && !fresh.isEmpty()) {
             reserveIfSendable(keys, fresh.removeFirst().idempotencyKey());
         }
-        while (keys.size() < limit && batchBytes < maxBytes && !unapplied.isEmpty()) {
+        while (keys.size() < limit && batchBytes < maxBytes && !unapplied.isEmpty() && heldPosition == 0) {
             UnappliedPayout payout = unapplied.removeFirst();
             reservedKeys.add(payout.idempotencyKey());
             batchBytes += payout.bodyBytes();
@@ -236,7 +251,10 @@ final class SendQueue implements StateListener {
     }
 
     private void reservePayout(List<String> keys, String key, StoredPayoutOrBuilder payout) {
-        if (PayoutRules.isSendable(payout) && replacements.takePermit(payout) && reservedKeys.add(key)) {
+        if (PayoutRules.isSendable(payout)
+                && payout.getCommitPosition() > heldPosition
+                && replacements.takePermit(payout)
+                && reservedKeys.add(key)) {
             batchBytes += payout.getBody().size();
             keys.add(key);
         }

@@ -55,11 +55,12 @@ public final class BankState {
         };
     }
 
-    /** A pause is an outage too, so that a primary which follows the resume reads the bank's log. */
-    public static StoredBank applyResume(StoredBank bank) {
-        return bank.getUnreadOutage() == UnreadOutage.NO_UNREAD_OUTAGE
-                ? bank.toBuilder().setUnreadOutage(UnreadOutage.SHORT_OUTAGE).build()
-                : bank;
+    /** A pause is an outage too, so that a primary which follows the resume waits, and reads the bank's log. */
+    public static StoredBank applyResume(StoredBank bank, long pendingCount) {
+        boolean isLong = pendingCount > 0 || bank.getUnreadOutage() == UnreadOutage.LONG_OUTAGE;
+        return bank.toBuilder()
+                .setUnreadOutage(isLong ? UnreadOutage.LONG_OUTAGE : UnreadOutage.SHORT_OUTAGE)
+                .build();
     }
 
     private static StoredBank.Builder putIdentity(StoredBank bank, BankIdentity identity) {

@@ -227,7 +227,8 @@ public final class RecordApplier {
             case SET_OUTBOX_PAUSED -> {
                 if (rows.getHeader().getOutboxPaused() && !action.getSetOutboxPaused()) {
                     rows.getHeader()
-                            .setBank(BankState.applyResume(rows.getHeader().getBank()));
+                            .setBank(BankState.applyResume(
+                                    rows.getHeader().getBank(), rows.getHeader().getPendingCount()));
                 }
                 rows.getHeader().setOutboxPaused(action.getSetOutboxPaused());
                 if (action.getSetOutboxPaused()) {
