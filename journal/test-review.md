@@ -315,6 +315,16 @@ Another model, which had written none of them, read every changed test. Tests th
 | `RollbackLimitsTest` | New. It skips the final audit, also in its two passing cases, so these show only what they assert. |
 | `bin/test` | A cluster test gets four processors instead of three. That is an easier condition, and no limit changed. |
 
+### Reproduction scripts of earlier bugs on `fdfe36b8`
+
+A model ran 28 of about 145 on real processes, mostly those about double payments. 27 passed, two of them only as copies that no other model has checked.
+
+| Script | Adaptation |
+|---|---|
+| A restore forgets a cancelled run | Its probe repeated a wage, which is now refused. Each payout got its own destination. |
+| A changed provider URL pays twice | `cluster up` now waits for the old bank's log, so the script observes the first 90 s of that wait. It no longer runs `audit`, which its verdict never used. |
+| Old disks beside a log that lags by 120 s | **No verdict.** `cluster up` now waits for the lag bound. Two adaptations killed that command, wrongly assuming that the cluster would keep running. |
+
 ## Finds of the models that tested 0.7.0 and that are still open
 
 They are in the README's known issues. One run also ended undiagnosed: a random load with a forced failover paid nobody twice, but its rerun was refused for 22 rows, and 20 of 140 wages stayed unpaid.
