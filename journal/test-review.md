@@ -317,7 +317,7 @@ Another model, which had written none of them, read every changed test. Tests th
 
 ### Reproduction scripts of earlier bugs on `fdfe36b8`
 
-A model ran 28 of about 145 on real processes, mostly those about double payments. 27 passed, two of them only as copies that no other model has checked.
+A model ran 26 of 145 on real processes, mostly those about double payments. 25 passed, two of them only as new copies that no other model has checked.
 
 | Script | Adaptation |
 |---|---|
