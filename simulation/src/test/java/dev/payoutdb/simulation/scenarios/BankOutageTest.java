@@ -517,9 +517,9 @@ class BankOutageTest extends Scenario {
     @Test
     void sendsNoTrialPayoutThatWasJustDeliveredManually() {
         startWithRareReads(SEED, LAG_BOUND_MS);
-        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        bank.setFaults(BankFaults.createLostRequests());
         List<PayoutRequest> written =
-                Stream.generate(this::createRequest).limit(20).toList();
+                Stream.generate(this::createRequest).limit(60).toList();
         for (PayoutRequest request : written) {
             write(createSession(), request);
             cluster.runFor(500);
@@ -534,7 +534,6 @@ class BankOutageTest extends Scenario {
         bank.clearFaults();
 
         cluster.runFor(2 * LAG_BOUND_MS);
-        requests = written;
         assertPaidOnce();
     }
 
