@@ -367,6 +367,10 @@ class FirstReadTest extends ForcedScenario {
             signOffWithoutResume(0);
         }
         resumeOutbox(0);
+        // The audit's payout would wait for the lag bound if it preceded the resume.
+        runUntil(
+                "the resume is applied",
+                () -> !cluster.getPrimary(0).getNode().getState().getHeader().getOutboxPaused());
         awaitState(key, PayoutState.PAID);
         assertThat(bank.getReceipts()).hasSize(1);
     }
