@@ -18,6 +18,9 @@ public final class AdminRequests {
                 || request.hasCheckReissues()
                 || request.getPayFile().hasListFindings()
                 || request.getPayFile().hasCountKeys()
+                || request.getPayFile().hasGetEmployer()
+                || request.getPayFile().hasListEmployers()
+                || request.getPayFile().hasListRuns()
                 || (request.hasPayRun()
                         && !request.getPayRun().hasCancel()
                         && !request.getPayRun().hasClose()
@@ -31,7 +34,7 @@ public final class AdminRequests {
     public static boolean mayRelay(AdminRequest request) {
         return isListing(request)
                 || request.hasPayRun()
-                || request.hasPayFile()
+                || (request.hasPayFile() && !request.getPayFile().hasPutEmployer())
                 || (request.hasAct()
                         && request.getAct().getActionsList().stream().allMatch(AdminRequests::stopsPayment));
     }

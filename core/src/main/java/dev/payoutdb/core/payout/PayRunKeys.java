@@ -6,7 +6,9 @@ public final class PayRunKeys {
 
     /** Returns {@code RUN:ACCOUNT} or {@code RUN:ACCOUNT:SPLIT}. */
     public static String deriveKey(String payRunId, String accountId, String split) {
-        return derivePrefix(payRunId) + escapePart(accountId) + (split.isEmpty() ? "" : ':' + escapePart(split));
+        return derivePrefix(payRunId)
+                + escapePart(Employers.toLocalId(accountId))
+                + (split.isEmpty() ? "" : ':' + escapePart(split));
     }
 
     /** Returns the prefix of the run's derived keys, which no other run's derived key has. */

@@ -18,7 +18,7 @@ public final class Reissues {
 
     /** Keys are permanent, so this format must never change. */
     public static String deriveKey(String originalKey) {
-        return "reissue-"
+        return Employers.getPrefix(Employers.parseEmployer(originalKey)) + "reissue-"
                 + Hashing.sha256()
                         .hashString(originalKey, StandardCharsets.UTF_8)
                         .toString()

@@ -27,7 +27,9 @@ public final class WageClaims {
                 .setCurrency(request.getCurrency())
                 .setDestinationHash(hashDestination(request.getDestination()))
                 .setSpellingHash(Hashing.farmHashFingerprint64()
-                        .hashString(KeySpelling.normalize(request.getIdempotencyKey()), StandardCharsets.UTF_8)
+                        .hashString(
+                                KeySpelling.normalize(Employers.toLocalId(request.getIdempotencyKey())),
+                                StandardCharsets.UTF_8)
                         .asLong())
                 .setReplaces(request.getReplaces())
                 .build();

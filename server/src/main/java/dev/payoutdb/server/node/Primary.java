@@ -162,7 +162,8 @@ final class Primary implements NodeRole, WitnessRetention {
         listings = new AdminListings(state);
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
-        payFiles = new PayFileService(context, scope, commitLog, switchover::isDraining);
+        payFiles = new PayFileService(context, scope, commitLog, appender, switchover::isDraining);
+        writes.setPaymentCheck(payFiles::isClaimedByOther);
         wages = new WageServer(context, scope, commitLog, writes);
         actions = new OperatorActions(state, commitLog);
         adminRequests = new OpenAdminRequests(context, scope);

@@ -2,6 +2,8 @@ package dev.payoutdb.server.router;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
@@ -21,8 +23,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has the home shard match one request's payouts of pay runs with admitted files, before any of them is written. */
@@ -41,16 +48,52 @@ final class PayoutAdmission {
     private final Environment environment;
     private final ControlClient control;
     private final WriteDispatcher writes;
+    private final String employer;
     private final int homeShard;
     private final List<Verdict> verdicts;
     private final SequencedMap<String, List<Integer>> indexesByRun = new LinkedHashMap<>();
 
-    PayoutAdmission(
+    /** Calls {@code callback} with a verdict for each payout, at once if all are of the employer default and have no run. */
+    static void admitPayouts(
+            Environment environment,
+            ControlClient control,
+            WriteDispatcher writes,
+            List<PayoutSubmission> payouts,
+            boolean allowsRepeatedWages,
+            Consumer<List<Verdict>> callback) {
+        String firstEmployer = getEmployer(payouts.getFirst());
+        if (payouts.stream().allMatch(payout -> getEmployer(payout).equals(firstEmployer))) {
+            new PayoutAdmission(environment, control, writes, payouts).start(allowsRepeatedWages, callback);
+            return;
+        }
+        Map<String, List<Integer>> indexesByEmployer = IntStream.range(0, payouts.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> getEmployer(payouts.get(index)), TreeMap::new, Collectors.toList()));
+        Map<Integer, Verdict> merged = new TreeMap<>();
+        for (List<Integer> indexes : indexesByEmployer.values()) {
+            new PayoutAdmission(environment, control, writes, Lists.transform(indexes, payouts::get))
+                    .start(allowsRepeatedWages, verdicts -> {
+                        Streams.forEachPair(indexes.stream(), verdicts.stream(), merged::put);
+                        if (merged.size() == payouts.size()) {
+                            callback.accept(List.copyOf(merged.values()));
+                        }
+                    });
+        }
+    }
+
+    private static String getEmployer(PayoutSubmission payout) {
+        return Employers.parseEmployer(payout.request().getIdempotencyKey());
+    }
+
+    /** @param payouts are all of one employer */
+    private PayoutAdmission(
             Environment environment, ControlClient control, WriteDispatcher writes, List<PayoutSubmission> payouts) {
         this.environment = environment;
         this.control = control;
         this.writes = writes;
-        homeShard = environment.getTopology().getShardMap().getHomeShard(Employers.DEFAULT);
+        employer = getEmployer(payouts.getFirst());
+        homeShard = environment.getTopology().getShardMap().getHomeShard(employer);
         verdicts = new ArrayList<>(payouts.size());
         for (PayoutSubmission payout : payouts) {
             RouterError refusal = findCreationRefusal(payout.request());
@@ -72,30 +115,32 @@ final class PayoutAdmission {
         }
     }
 
-    /** Calls {@code callback} with a verdict for each payout, at once if none has a run. */
-    void start(boolean allowsRepeatedWages, Consumer<List<Verdict>> callback) {
-        Blocker blocker = indexesByRun.isEmpty() ? Blocker.NO_BLOCKER : writes.getWriteBlocker(homeShard);
-        // During the restore check, the home shard still knows the rows of earlier files.
-        if (!indexesByRun.isEmpty() && writes.outages.isDown(homeShard) && blocker != Blocker.RESTORE_CHECK_PENDING) {
-            refuseAll(
-                    createUnavailable(writes.outages.describeOutage(homeShard)).withBlocker(blocker));
-        }
-        if (indexesByRun.isEmpty()) {
+    private void start(boolean allowsRepeatedWages, Consumer<List<Verdict>> callback) {
+        if (indexesByRun.isEmpty() && employer.equals(Employers.DEFAULT)) {
             callback.accept(verdicts);
             return;
         }
-        control.sendToPrimary(
-                homeShard,
-                createRequest(allowsRepeatedWages),
-                environment.getSetting(Setting.WRITE_TIMEOUT_MS),
-                result -> {
-                    switch (result) {
-                        case Result.Success<AdminReply>(AdminReply reply) -> receiveReply(reply.getPayFile());
-                        case Result.Failure<AdminReply>(RouterError error) ->
-                            refuseAll(createUnavailable(error.message()).withBlocker(error.blocker()));
-                    }
-                    callback.accept(verdicts);
-                });
+        Blocker blocker = writes.getWriteBlocker(homeShard);
+        // During the restore check, the home shard still knows the rows of earlier files.
+        if (writes.outages.isDown(homeShard) && blocker != Blocker.RESTORE_CHECK_PENDING) {
+            refuseAll(
+                    createUnavailable(writes.outages.describeOutage(homeShard)).withBlocker(blocker));
+            callback.accept(verdicts);
+            return;
+        }
+        LongSupplier remainingMs = control.startTimeout(environment.getSetting(Setting.WRITE_TIMEOUT_MS));
+        control.sendToPrimary(homeShard, createRequest(allowsRepeatedWages), remainingMs.getAsLong(), result -> {
+            switch (result) {
+                case Result.Success<AdminReply>(AdminReply reply) -> receiveReply(reply);
+                case Result.Failure<AdminReply>(RouterError error) ->
+                    refuseAll(createUnavailable(error.message()).withBlocker(error.blocker()));
+            }
+            if (employer.equals(Employers.DEFAULT)) {
+                callback.accept(verdicts);
+            } else {
+                new PaymentClaimStep(environment, control, writes, verdicts).start(remainingMs.getAsLong(), callback);
+            }
+        });
     }
 
     private AdminRequest createRequest(boolean allowsRepeatedWages) {
@@ -110,14 +155,18 @@ final class PayoutAdmission {
             }
         });
         return AdminRequest.newBuilder()
-                .setPayFile(PayFileRequest.newBuilder()
-                        .setEmployer(Employers.DEFAULT)
-                        .setAdmit(admission))
+                .setPayFile(PayFileRequest.newBuilder().setEmployer(employer).setAdmit(admission))
                 .build();
     }
 
-    private void receiveReply(PayFileReply reply) {
-        if (reply.getAdmissionsCount() != indexesByRun.size()) {
+    private void receiveReply(AdminReply adminReply) {
+        PayFileReply reply = adminReply.getPayFile();
+        if (reply.getError().getField().equals("employer")) {
+            refuseAll(RouterError.create(
+                    ErrorCode.INVALID_REQUEST, reply.getError().getMessage(), "employer"));
+            return;
+        }
+        if (!adminReply.hasPayFile() || reply.hasError() || reply.getAdmissionsCount() != indexesByRun.size()) {
             refuseAll(createUnavailable(reply.getError().getMessage()));
             return;
         }
@@ -154,14 +203,21 @@ final class PayoutAdmission {
     private RouterError createUnavailable(String cause) {
         return RouterError.createRefusal(
                 ErrorCode.SHARD_UNAVAILABLE,
-                "A payout of a pay run needs the home shard %d. %s".formatted(homeShard, cause),
+                "A payout of %s needs the home shard %d. %s"
+                        .formatted(
+                                employer.equals(Employers.DEFAULT) ? "a pay run" : "this employer", homeShard, cause),
                 false,
                 environment.random());
     }
 
     private void refuseAll(RouterError refusal) {
-        indexesByRun.values().forEach(indexes -> indexes.forEach(index -> refuse(index, refusal)));
-        indexesByRun.clear();
+        for (int index = 0; index < verdicts.size(); index++) {
+            Verdict verdict = verdicts.get(index);
+            boolean needsHome = !verdict.submission().payRunId().isEmpty() || !employer.equals(Employers.DEFAULT);
+            if (needsHome && verdict.refusal() == null) {
+                refuse(index, refusal);
+            }
+        }
     }
 
     private void refuse(int index, RouterError refusal) {

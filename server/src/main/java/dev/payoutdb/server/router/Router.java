@@ -119,7 +119,7 @@ public final class Router {
         long startMs = environment.loop().monotonicMillis();
         BatchWrite write = new BatchWrite(
                 environment, writes, this::createRead, token, payouts.size(), callback.andThen(this::recordShards));
-        new PayoutAdmission(environment, control, writes, payouts).start(allowsRepeatedWages, verdicts -> {
+        PayoutAdmission.admitPayouts(environment, control, writes, payouts, allowsRepeatedWages, verdicts -> {
             long elapsedMs = environment.loop().monotonicMillis() - startMs;
             // An admission that has timed out must leave time for the payouts without a run.
             write.start(verdicts, Math.max(timeoutMs - elapsedMs, Math.ceilDiv(timeoutMs, 4)));

@@ -310,8 +310,8 @@ class PayFileTest extends PayFileScenario {
 
         advanceClocks(35 * DAY_MS);
         cluster.runFor(61_000);
-        // The destination's row and the rerun's page are gone.
-        assertThat(countHomeRows()).isEqualTo(admittedRowCount - 2);
+        // The destination's row, the rerun's page and both files' entries in the expiry queue are gone.
+        assertThat(countHomeRows()).isEqualTo(admittedRowCount - 4);
         pay(declareRun("january"), ANN);
         assertPaymentCount(1, ANN);
     }

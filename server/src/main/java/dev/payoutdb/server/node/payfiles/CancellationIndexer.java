@@ -7,7 +7,6 @@ import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageClaim;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -22,19 +21,23 @@ final class CancellationIndexer {
     private final Corrections corrections;
     private final RunningSeals seals;
     private final WageImport wageImport;
-    private final Map<String, List<Runnable>> waitersByRun = new HashMap<>();
+    private final Homes homes;
+    private final Map<String, List<Runnable>> waitersByRun;
 
-    CancellationIndexer(
-            PayFileBook book, ClaimIndex index, Corrections corrections, RunningSeals seals, WageImport wageImport) {
+    CancellationIndexer(Homes homes, PayFileBook book, ClaimIndex index, Corrections corrections, RunningSeals seals) {
+        this.homes = homes;
+        waitersByRun = homes.indexWaitersByRun;
         this.book = book;
         this.index = index;
         this.corrections = corrections;
         this.seals = seals;
-        this.wageImport = wageImport;
+        wageImport = homes.wageImport;
     }
 
-    void resumeIndexing() {
-        book.getEmployer().getUnindexedPayRunIdsList().forEach(payRunId -> indexRun(payRunId, () -> {}));
+    static void resumeIndexing(Homes homes) {
+        homes.getShardRow()
+                .getUnindexedPayRunIdsList()
+                .forEach(payRunId -> homes.getHomeOf(payRunId).cancellations().indexRun(payRunId, () -> {}));
     }
 
     /** Calls {@code onIndexed} in the task that completes the index. */
@@ -80,9 +83,9 @@ final class CancellationIndexer {
         if (waiters.size() > 1) {
             return;
         }
-        if (!book.getEmployer().getUnindexedPayRunIdsList().contains(payRunId)) {
-            book.updateEmployer(
-                    employer -> employer.addUnindexedPayRunIds(payRunId).setHasAccountClaims(true));
+        if (!homes.getShardRow().getUnindexedPayRunIdsList().contains(payRunId)) {
+            homes.updateShardRow(shard -> shard.addUnindexedPayRunIds(payRunId));
+            book.updateEmployer(employer -> employer.setHasAccountClaims(true));
         }
         // The known files come first, because the import waits for every shard.
         indexNewFiles(payRunId, () -> {
@@ -132,10 +135,10 @@ final class CancellationIndexer {
     }
 
     private void finishRun(String payRunId) {
-        List<String> remainingIds = book.getEmployer().getUnindexedPayRunIdsList().stream()
+        List<String> remainingIds = homes.getShardRow().getUnindexedPayRunIdsList().stream()
                 .filter(other -> !other.equals(payRunId))
                 .toList();
-        book.updateEmployer(employer -> employer.clearUnindexedPayRunIds().addAllUnindexedPayRunIds(remainingIds));
+        homes.updateShardRow(shard -> shard.clearUnindexedPayRunIds().addAllUnindexedPayRunIds(remainingIds));
         requireNonNull(waitersByRun.remove(payRunId)).forEach(Runnable::run);
     }
 }

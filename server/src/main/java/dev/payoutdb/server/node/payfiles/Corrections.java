@@ -82,7 +82,7 @@ final class Corrections {
                         .or(() -> Optional.of(new Match(originals.getFirst(), payRunId, true, false)));
             }
         }
-        if (book.getEmployer().getRebuiltEpoch() == 0) {
+        if (Homes.readShardRow(book.getRows()).getRebuiltEpoch() == 0) {
             return Optional.empty();
         }
         // A payout that was rebuilt from a receipt joins its run only through its derived key.

@@ -14,7 +14,6 @@ import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +32,7 @@ final class DeclaredFiles {
     private static final int MAX_CORRECTED_RUNS = 64;
 
     /** A seal that runs, or whose verdict no request has received. */
-    private static final class PendingSeal {
+    static final class PendingSeal {
         final PayFileRequest.Seal request;
         final List<Consumer<PayFileReply>> waiters = new ArrayList<>();
 
@@ -48,9 +47,11 @@ final class DeclaredFiles {
     private final Home home;
     private final PayFileBook book;
     private final Scope scope;
-    private final Map<Long, PendingSeal> pendingSeals = new HashMap<>();
+    private final Map<PayFileId, PendingSeal> pendingSeals;
 
-    DeclaredFiles(Home home, Scope scope) {
+    /** @param pendingSeals is shared by all employers */
+    DeclaredFiles(Home home, Scope scope, Map<PayFileId, PendingSeal> pendingSeals) {
+        this.pendingSeals = pendingSeals;
         this.home = home;
         book = home.book();
         this.scope = scope;
@@ -102,7 +103,7 @@ final class DeclaredFiles {
         for (PayFilePage page : pages) {
             List<WageClaim> storedRows =
                     book.getPage(fileNumber, page.getFirstRowIndex()).getRowsList();
-            if (storedRows.isEmpty() && file.getState() == State.OPEN && !pendingSeals.containsKey(fileNumber)) {
+            if (storedRows.isEmpty() && file.getState() == State.OPEN && !pendingSeals.containsKey(file.getId())) {
                 book.addPage(fileNumber, page.getFirstRowIndex(), page.getRowsList());
                 book.getRows().allowCommit();
             } else if (!storedRows.equals(page.getRowsList())) {
@@ -117,13 +118,13 @@ final class DeclaredFiles {
     }
 
     void sealFile(StoredPayFile file, PayFileRequest.Seal request, Consumer<PayFileReply> reply) {
-        long fileNumber = file.getId().getNumber();
-        PendingSeal pending = pendingSeals.get(fileNumber);
+        PayFileId fileId = file.getId();
+        PendingSeal pending = pendingSeals.get(fileId);
         if (pending != null && pending.verdict == null) {
             awaitVerdict(file, pending, request, reply);
             return;
         }
-        pendingSeals.remove(fileNumber);
+        pendingSeals.remove(fileId);
         Optional<PayFileReply> answer = pending != null && pending.request.equals(request)
                 ? Optional.ofNullable(pending.verdict)
                 : findImmediateAnswer(file, request).map(PayFileReply.Builder::build);
@@ -132,9 +133,9 @@ final class DeclaredFiles {
             return;
         }
         PendingSeal started = new PendingSeal(request);
-        pendingSeals.put(fileNumber, started);
+        pendingSeals.put(fileId, started);
         awaitVerdict(file, started, request, reply);
-        home.seals().startSeal(home, file, request, verdict -> deliverVerdict(fileNumber, started, verdict));
+        home.seals().startSeal(home, file, request, verdict -> deliverVerdict(fileId, started, verdict));
     }
 
     private Optional<PayFileReply.Builder> findImmediateAnswer(StoredPayFile file, PayFileRequest.Seal request) {
@@ -179,12 +180,12 @@ final class DeclaredFiles {
         });
     }
 
-    private void deliverVerdict(long fileNumber, PendingSeal pending, PayFileReply verdict) {
+    private void deliverVerdict(PayFileId fileId, PendingSeal pending, PayFileReply verdict) {
         pending.verdict = verdict;
         if (pending.waiters.isEmpty()) {
-            scope.schedule(VERDICT_RETENTION_MS, () -> pendingSeals.remove(fileNumber, pending));
+            scope.schedule(VERDICT_RETENTION_MS, () -> pendingSeals.remove(fileId, pending));
         } else {
-            pendingSeals.remove(fileNumber);
+            pendingSeals.remove(fileId);
             pending.waiters.forEach(waiter -> waiter.accept(verdict));
             pending.waiters.clear();
         }

@@ -1,10 +1,14 @@
 package dev.payoutdb.server.node.payfiles;
 
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PayFileId;
 import dev.payoutdb.core.proto.PayFilePage;
-import dev.payoutdb.core.proto.StoredEmployer;
+import dev.payoutdb.core.proto.StoredHomeShard;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.server.node.payfiles.PayFileBook.FileKey;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 
@@ -13,14 +17,30 @@ final class FileExpiry {
     private static final long UNADMITTED_RETENTION_MS = 86_400_000;
     private static final long CHECK_INTERVAL_MS = 60_000;
 
-    private final Home home;
-    private final PayFileBook book;
+    private final Homes homes;
     private final Scope scope;
 
-    FileExpiry(Home home, Scope scope) {
-        this.home = home;
-        book = home.book();
+    FileExpiry(Homes homes, Scope scope) {
+        this.homes = homes;
         this.scope = scope;
+    }
+
+    /** Appends a new file to the one queue of all employers' files. */
+    static void enqueueFile(HomeRows rows, FileKey file) {
+        Homes.updateShardRow(
+                rows,
+                shard -> rows.putRow(
+                        createQueueKey(
+                                shard.setFileCount(shard.getFileCount() + 1).getFileCount() - 1),
+                        PayFileId.newBuilder()
+                                .setEmployer(file.employer())
+                                .setNumber(file.number())
+                                .build()
+                                .toByteString()));
+    }
+
+    private static ByteString createQueueKey(long queueIndex) {
+        return HomeKeys.createShardKey('x', HomeKeys.encodeNumber(queueIndex));
     }
 
     void start() {
@@ -28,24 +48,29 @@ final class FileExpiry {
     }
 
     private void queueNextFile() {
-        book.getRows().queueTask(1, this::expireNextFile);
+        homes.rows.queueTask(1, this::expireNextFile);
     }
 
     private void expireNextFile() {
-        StoredEmployer employer = book.getEmployer();
-        long abandonedNumber = employer.getAbandonedThroughNumber() + 1;
-        long expiredNumber = employer.getExpiredThroughNumber() + 1;
-        if (abandonedNumber <= employer.getFileCount()
-                && isOlder(abandonedNumber, UNADMITTED_RETENTION_MS)
-                && !home.seals().isSealing(abandonedNumber)) {
-            deleteUnlessAdmitted(abandonedNumber, () -> {
-                book.updateEmployer(changed -> changed.setAbandonedThroughNumber(abandonedNumber));
+        StoredHomeShard shard = homes.getShardRow();
+        long abandonedCount = shard.getAbandonedFileCount();
+        long expiredCount = shard.getExpiredFileCount();
+        QueuedFile abandoned = abandonedCount < shard.getFileCount() ? readQueuedFile(abandonedCount) : null;
+        QueuedFile expired = expiredCount < abandonedCount ? readQueuedFile(expiredCount) : null;
+        if (abandoned != null
+                && abandoned.isOlder(UNADMITTED_RETENTION_MS)
+                && !abandoned.home().seals().isSealing(abandoned.number())) {
+            abandoned.deleteUnlessAdmitted(() -> {
+                if (!abandoned.home().book().getFile(abandoned.number()).hasId()) {
+                    homes.rows.putRow(createQueueKey(abandonedCount), ByteString.EMPTY);
+                }
+                homes.updateShardRow(changed -> changed.setAbandonedFileCount(abandonedCount + 1));
                 queueNextFile();
             });
-        } else if (expiredNumber < abandonedNumber
-                && isOlder(expiredNumber, UNADMITTED_RETENTION_MS + ClaimIndex.RETENTION_MS)) {
-            book.visitPages(expiredNumber, page -> expirePage(expiredNumber, page), () -> {
-                book.updateEmployer(changed -> changed.setExpiredThroughNumber(expiredNumber));
+        } else if (expired != null && expired.isOlder(UNADMITTED_RETENTION_MS + ClaimIndex.RETENTION_MS)) {
+            expired.expirePages(() -> {
+                homes.rows.putRow(createQueueKey(expiredCount), ByteString.EMPTY);
+                homes.updateShardRow(changed -> changed.setExpiredFileCount(expiredCount + 1));
                 queueNextFile();
             });
         } else {
@@ -53,36 +78,50 @@ final class FileExpiry {
         }
     }
 
-    /** A deleted file is as old as any. */
-    private boolean isOlder(long fileNumber, long ageMs) {
-        StoredPayFile file = book.getFile(fileNumber);
-        return !file.hasId() || home.context().getWallClockMs() - file.getCreatedAtMs() > ageMs;
+    /** The entry of a deleted file is gone, and reads as file 0, which does not exist. */
+    private QueuedFile readQueuedFile(long queueIndex) {
+        PayFileId id = Protos.parse(PayFileId.parser(), homes.rows.getRow(createQueueKey(queueIndex)));
+        return new QueuedFile(homes.getHome(id.getEmployer()), id.getNumber());
     }
 
-    /** An admitted file loses only its findings. */
-    private void deleteUnlessAdmitted(long fileNumber, Runnable onComplete) {
-        StoredPayFile file = book.getFile(fileNumber);
-        for (int pageNumber = 0; pageNumber < file.getStoredFindingPageCount(); pageNumber++) {
-            book.putFindings(fileNumber, pageNumber, List.of());
+    private record QueuedFile(Home home, long number) {
+        /** A deleted file is as old as any. */
+        boolean isOlder(long ageMs) {
+            StoredPayFile file = home.book().getFile(number);
+            return !file.hasId() || home.context().getWallClockMs() - file.getCreatedAtMs() > ageMs;
         }
-        if (file.getState() == State.ADMITTED || !file.hasId()) {
-            onComplete.run();
-            return;
-        }
-        book.putFile(file.toBuilder().setState(State.EXPIRED));
-        book.visitPages(fileNumber, page -> expirePage(fileNumber, page), () -> {
-            book.deleteFile(fileNumber);
-            onComplete.run();
-        });
-    }
 
-    private void expirePage(long fileNumber, PayFilePage page) {
-        for (WageClaim row : page.getRowsList()) {
-            home.index().pruneRows(row.toBuilder().setFileNumber(fileNumber).build());
-            book.getRows().allowCommit();
+        /** An admitted file loses only its findings. */
+        void deleteUnlessAdmitted(Runnable onComplete) {
+            PayFileBook book = home.book();
+            StoredPayFile file = book.getFile(number);
+            for (int pageNumber = 0; pageNumber < file.getStoredFindingPageCount(); pageNumber++) {
+                book.putFindings(number, pageNumber, List.of());
+            }
+            if (file.getState() == State.ADMITTED || !file.hasId()) {
+                onComplete.run();
+                return;
+            }
+            book.putFile(file.toBuilder().setState(State.EXPIRED));
+            expirePages(() -> {
+                book.deleteFile(number);
+                onComplete.run();
+            });
         }
-        if (!book.getFile(fileNumber).getIsLinked()) {
-            book.deleteLastPage(fileNumber, page);
+
+        void expirePages(Runnable onComplete) {
+            home.book().visitPages(number, this::expirePage, onComplete);
+        }
+
+        private void expirePage(PayFilePage page) {
+            PayFileBook book = home.book();
+            for (WageClaim row : page.getRowsList()) {
+                home.index().pruneRows(row.toBuilder().setFileNumber(number).build());
+                book.getRows().allowCommit();
+            }
+            if (!book.getFile(number).getIsLinked()) {
+                book.deleteLastPage(number, page);
+            }
         }
     }
 }

@@ -5,32 +5,32 @@ import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.protocol.Scope;
 
-/** The parts that decide about one employer's files, during one epoch of its home shard's primary. */
+/** The parts that decide about one employer's files, during one epoch of its home shard's primary. Their state is in {@link Homes}. */
 final class Home {
-    private final ShardContext context;
+    private final Homes homes;
     private final PayFileBook book;
-    private final RunningSeals seals = new RunningSeals();
+    private final RunningSeals seals;
     private final ClaimIndex index;
     private final Corrections corrections;
-    private final WageClient shards;
-    private final WageImport wageImport;
+
     private final CancellationIndexer cancellations;
 
-    Home(ShardContext context, Scope scope, HomeRows rows, String employer) {
-        this.context = context;
-        book = new PayFileBook(rows, employer);
+    Home(Homes homes, String employer) {
+        this.homes = homes;
+        book = new PayFileBook(homes.rows, homes.cache, employer);
+        seals = new RunningSeals(homes.seals, book);
         index = new ClaimIndex(
-                book, context::getWallClockMs, claim -> seals.findSeal(claim).isPresent());
+                book,
+                homes.context::getWallClockMs,
+                claim -> seals.findSeal(claim).isPresent());
         corrections = new Corrections(book, index);
-        shards = new WageClient(context, scope);
-        wageImport = new WageImport(context, book, index, shards);
-        cancellations = new CancellationIndexer(book, index, corrections, seals, wageImport);
+
+        cancellations = new CancellationIndexer(homes, book, index, corrections, seals);
     }
 
     ShardContext context() {
-        return context;
+        return homes.context;
     }
 
     PayFileBook book() {
@@ -50,11 +50,11 @@ final class Home {
     }
 
     WageClient shards() {
-        return shards;
+        return homes.shards;
     }
 
-    WageImport wageImport() {
-        return wageImport;
+    Homes homes() {
+        return homes;
     }
 
     CancellationIndexer cancellations() {
@@ -71,6 +71,9 @@ final class Home {
             declaration.setPeriod(run.getPeriod());
         }
         return book.createFile(
-                declaration.build(), origin, context.environment().createRandomId(), context.getWallClockMs());
+                declaration.build(),
+                origin,
+                context().environment().createRandomId(),
+                context().getWallClockMs());
     }
 }

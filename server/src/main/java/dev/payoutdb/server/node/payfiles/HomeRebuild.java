@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.payfiles;
 
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.WageQuery;
@@ -26,17 +27,17 @@ final class HomeRebuild {
     /** A payout of a lost file follows the last surviving record, by the clock of another machine. */
     private static final long CLOCK_MARGIN_MS = 10_000;
 
-    private final Home home;
+    private final Homes homes;
     private final ShardContext context;
-    private final PayFileBook book;
+
     private final Scope scope;
     private final Set<String> cancelledRunIds = new LinkedHashSet<>();
+    private boolean isStarted;
     private boolean isComplete;
 
-    HomeRebuild(Home home, Scope scope) {
-        this.home = home;
-        context = home.context();
-        book = home.book();
+    HomeRebuild(Homes homes, Scope scope) {
+        this.homes = homes;
+        context = homes.context;
         this.scope = scope;
     }
 
@@ -45,11 +46,20 @@ final class HomeRebuild {
         return isComplete;
     }
 
-    void start() {
-        long requiredEpoch = home.wageImport().getRequiredEpoch();
-        boolean isRebuilt = book.getEmployer().getRebuiltEpoch() >= requiredEpoch;
+    /** Starts the rebuild once this shard is the home of an employer. It must run in a task of {@link HomeRows}. */
+    void startIfHome() {
+        if (!isStarted
+                && (homes.isHome(Employers.DEFAULT) || homes.getShardRow().getHasEmployers())) {
+            isStarted = true;
+            start();
+        }
+    }
+
+    private void start() {
+        long requiredEpoch = homes.wageImport.getRequiredEpoch();
+        boolean isRebuilt = homes.getShardRow().getRebuiltEpoch() >= requiredEpoch;
         Optional<Ledger> unchecked = context.getState().getLedgers().getAll().stream()
-                .filter(ledger -> ledger.getEpoch() > book.getEmployer().getCheckedEpoch()
+                .filter(ledger -> ledger.getEpoch() > homes.getShardRow().getCheckedEpoch()
                         && EpochStarts.assumesCurrentWitnesses(ledger.getStart()))
                 .findFirst();
         if (isRebuilt && unchecked.isEmpty()) {
@@ -71,15 +81,15 @@ final class HomeRebuild {
                         getTimeBeforeMs(ledger) - CLOCK_MARGIN_MS, context.getWallClockMs() - ClaimIndex.RETENTION_MS))
                 .setWithoutRunSinceMs(Long.MAX_VALUE)
                 .build();
-        home.wageImport().findLostFile(newestPayouts, isFound -> {
-            book.updateEmployer(employer -> {
+        homes.wageImport.findLostFile(newestPayouts, isFound -> {
+            homes.updateShardRow(shard -> {
                 if (isFound) {
-                    employer.setLostFileEpoch(epoch);
+                    shard.setLostFileEpoch(epoch);
                 } else {
-                    employer.setCheckedEpoch(epoch);
+                    shard.setCheckedEpoch(epoch);
                 }
             });
-            book.getRows().awaitCommit(() -> book.getRows().queueTask(1, this::start));
+            homes.rows.awaitCommit(() -> homes.rows.queueTask(1, this::start));
         });
     }
 
@@ -104,42 +114,40 @@ final class HomeRebuild {
         RunScan allRuns =
                 RunScan.newBuilder().setSinceMs(recentPayouts.getSinceMs()).build();
         Runnable finish = () -> {
-            book.updateEmployer(employer -> employer.setRebuiltEpoch(requiredEpoch)
+            homes.updateShardRow(shard -> shard.setRebuiltEpoch(requiredEpoch)
                     .setCheckedEpoch(context.getCommitted().getEpoch()));
-            book.getRows().awaitCommit(() -> isComplete = true);
+            homes.rows.awaitCommit(() -> isComplete = true);
         };
-        home.wageImport()
-                .importPayouts(
-                        recentPayouts,
-                        () -> home.wageImport()
-                                .visitShards(
-                                        (shard, onScanned) -> scanRuns(shard, allRuns, onScanned),
-                                        () -> indexCancelledRuns(cancelledRunIds.iterator(), finish)));
+        homes.wageImport.importPayouts(
+                recentPayouts,
+                () -> homes.wageImport.visitShards(
+                        (shard, onScanned) -> scanRuns(shard, allRuns, onScanned),
+                        () -> indexCancelledRuns(cancelledRunIds.iterator(), finish)));
     }
 
     private void scanRuns(int shard, RunScan scan, Runnable onScanned) {
-        home.shards()
-                .sendQuery(
-                        shard,
-                        WageQuery.newBuilder().setScanRuns(scan),
-                        reply -> book.getRows().queueTask(reply.getRunsCount(), () -> {
-                            reply.getRunsList().forEach(this::mergeRun);
-                            if (reply.hasNextPayRunId()) {
-                                scanRuns(
-                                        shard,
-                                        scan.toBuilder()
-                                                .setAfterPayRunId(reply.getNextPayRunId())
-                                                .build(),
-                                        onScanned);
-                            } else {
-                                onScanned.run();
-                            }
-                        }));
+        homes.shards.sendQuery(
+                shard,
+                WageQuery.newBuilder().setScanRuns(scan),
+                reply -> homes.rows.queueTask(reply.getRunsCount(), () -> {
+                    reply.getRunsList().forEach(this::mergeRun);
+                    if (reply.hasNextPayRunId()) {
+                        scanRuns(
+                                shard,
+                                scan.toBuilder()
+                                        .setAfterPayRunId(reply.getNextPayRunId())
+                                        .build(),
+                                onScanned);
+                    } else {
+                        onScanned.run();
+                    }
+                }));
     }
 
     private void mergeRun(WageReply.Run scanned) {
         String payRunId = scanned.getPayRunId();
-        book.updateRun(payRunId, run -> {
+        Home home = homes.getHomeOf(payRunId);
+        home.book().updateRun(payRunId, run -> {
             run.setHasUnlistedKeys(run.getHasUnlistedKeys() || scanned.getHasUnlistedKeys());
             if (!run.getClosuresList().containsAll(scanned.getClosuresList())) {
                 run.setHasImportedClosure(true);
@@ -161,10 +169,11 @@ final class HomeRebuild {
             return;
         }
         String payRunId = payRunIds.next();
+        Home home = homes.getHomeOf(payRunId);
         home.cancellations()
                 .cancelRun(
                         payRunId,
-                        book.getRun(payRunId).getCancelledBy(),
-                        () -> book.getRows().queueTask(1, () -> indexCancelledRuns(payRunIds, onComplete)));
+                        home.book().getRun(payRunId).getCancelledBy(),
+                        () -> homes.rows.queueTask(1, () -> indexCancelledRuns(payRunIds, onComplete)));
     }
 }

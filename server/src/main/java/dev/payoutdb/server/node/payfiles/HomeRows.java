@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -68,6 +69,10 @@ final class HomeRows {
 
     ByteString getAppliedRow(ByteString key) {
         return state.getHomeTable().getRow(key);
+    }
+
+    SortedMap<ByteString, ByteString> scanAppliedRows(ByteString startKey, ByteString endKey, int limit) {
+        return state.getHomeTable().scanRows(startKey, endKey, limit);
     }
 
     /** Calls {@code onLoaded} once reading {@code keys} needs no disk access, possibly at once. */

@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileFinding;
@@ -40,12 +41,21 @@ final class PayFileBook {
     private final ByteString prefix;
     private final ByteString employerKey;
 
+    private final SequencedMap<FileKey, StoredPayFile> cachedFiles;
+    private final SequencedMap<String, StoredRunFiles> cachedRuns;
+
+    /** Identifies a file among those of all employers. */
+    record FileKey(String employer, long number) {}
+
     /** Each claim names a file, whose row, and perhaps that of its run, every comparison with that claim needs. */
-    private final SequencedMap<Long, StoredPayFile> cachedFiles = new LinkedHashMap<>();
+    static final class Cache {
+        private final SequencedMap<FileKey, StoredPayFile> files = new LinkedHashMap<>();
+        private final SequencedMap<String, StoredRunFiles> runs = new LinkedHashMap<>();
+    }
 
-    private final SequencedMap<String, StoredRunFiles> cachedRuns = new LinkedHashMap<>();
-
-    PayFileBook(HomeRows rows, String employer) {
+    PayFileBook(HomeRows rows, Cache cache, String employer) {
+        cachedFiles = cache.files;
+        cachedRuns = cache.runs;
         this.rows = rows;
         employerName = employer;
         prefix = ByteString.copyFromUtf8(employer + '\0');
@@ -54,6 +64,10 @@ final class PayFileBook {
 
     String getEmployerName() {
         return employerName;
+    }
+
+    FileKey getFileKey(long number) {
+        return new FileKey(employerName, number);
     }
 
     HomeRows getRows() {
@@ -111,6 +125,7 @@ final class PayFileBook {
         StoredRunFiles.Builder run = before.toBuilder();
         change.accept(run);
         if (!payRunId.isEmpty() && !run.build().equals(before)) {
+            PayTimeIndex.moveRun(rows, payRunId, before.getPayTimeMs(), run.getPayTimeMs());
             rows.putRow(
                     createKey('r', ByteString.copyFromUtf8(payRunId)),
                     cacheRow(cachedRuns, payRunId, run.build()).toByteString());
@@ -133,8 +148,12 @@ final class PayFileBook {
     StoredPayFile createFile(PayFileDeclaration declaration, Origin origin, long nonce, long nowMs) {
         long number = getEmployer().getFileCount() + 1;
         updateEmployer(employer -> employer.setFileCount(number));
+        FileExpiry.enqueueFile(rows, getFileKey(number));
         return putFile(StoredPayFile.newBuilder()
-                .setId(PayFileId.newBuilder().setNumber(number).setNonce(nonce))
+                .setId(PayFileId.newBuilder()
+                        .setNumber(number)
+                        .setNonce(nonce)
+                        .setEmployer(employerName.equals(Employers.DEFAULT) ? "" : employerName))
                 .setDeclaration(declaration)
                 .setOrigin(origin)
                 .setCreatedAtMs(nowMs));
@@ -142,12 +161,12 @@ final class PayFileBook {
 
     /** Returns the default instance for a file that was deleted. */
     StoredPayFile getFile(long number) {
-        StoredPayFile file = cachedFiles.get(number);
+        StoredPayFile file = cachedFiles.get(getFileKey(number));
         return file != null
                 ? file
                 : cacheRow(
                         cachedFiles,
-                        number,
+                        getFileKey(number),
                         Protos.parse(StoredPayFile.parser(), rows.getRow(createKey('f', number, 0))));
     }
 
@@ -180,12 +199,12 @@ final class PayFileBook {
     StoredPayFile putFile(StoredPayFile.Builder changed) {
         StoredPayFile file = changed.build();
         rows.putRow(createKey('f', file.getId().getNumber(), 0), file.toByteString());
-        return cacheRow(cachedFiles, file.getId().getNumber(), file);
+        return cacheRow(cachedFiles, getFileKey(file.getId().getNumber()), file);
     }
 
     void deleteFile(long number) {
         rows.putRow(createKey('f', number, 0), ByteString.EMPTY);
-        cachedFiles.remove(number);
+        cachedFiles.remove(getFileKey(number));
     }
 
     private static <K, V> V cacheRow(SequencedMap<K, V> cache, K key, V row) {

@@ -6,18 +6,22 @@ import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Blocker;
+import dev.payoutdb.core.proto.PayFileId;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
 import dev.payoutdb.core.proto.PayFileReply.RunAdmission;
 import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.PayFileRequest.FindingListing;
 import dev.payoutdb.core.proto.PayRunRequest;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.server.node.admin.AdminResults;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardOperation;
+import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -39,13 +43,20 @@ public final class PayFileService {
     private final Scope scope;
     private final CommitLog commitLog;
     private final HomeRows rows;
-    private final Home home;
-    private final DeclaredFiles declaredFiles;
+    private final Homes homes;
+    private final EmployerRegistry employers;
+    private final PaymentClaims paymentClaims;
+    private final Map<PayFileId, DeclaredFiles.PendingSeal> pendingSeals = new HashMap<>();
     private final HomeRebuild rebuild;
     private long openBytes;
 
     /** @param isDraining tells whether a switchover waits for the log to end */
-    public PayFileService(ShardContext context, Scope scope, CommitLog commitLog, BooleanSupplier isDraining) {
+    public PayFileService(
+            ShardContext context,
+            Scope scope,
+            CommitLog commitLog,
+            PayoutAppender appender,
+            BooleanSupplier isDraining) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -56,21 +67,21 @@ public final class PayFileService {
                 () -> commitLog.acceptsWrites()
                         && !isDraining.getAsBoolean()
                         && context.getState().permits(ShardOperation.READ_ROWS));
-        home = new Home(context, scope, rows, Employers.DEFAULT);
-        declaredFiles = new DeclaredFiles(home, scope);
-        rebuild = new HomeRebuild(home, scope);
+        homes = new Homes(context, scope, rows);
+        employers = new EmployerRegistry(homes);
+        paymentClaims = new PaymentClaims(rows, context.getState(), commitLog, appender);
+        rebuild = new HomeRebuild(homes, scope);
     }
 
-    private boolean isHome() {
-        return context.getTopology().getShardMap().getHomeShard(Employers.DEFAULT) == context.shard();
+    /** Returns whether {@code request} is of the employer default, and another employer has claimed its payment. */
+    public boolean isClaimedByOther(PayoutRequest request) {
+        return paymentClaims.isClaimedByOther(request);
     }
 
     public void start() {
-        if (isHome()) {
-            rows.queueTask(1, home.cancellations()::resumeIndexing);
-            rows.queueTask(1, rebuild::start);
-            new FileExpiry(home, scope).start();
-        }
+        rows.queueTask(1, () -> CancellationIndexer.resumeIndexing(homes));
+        rows.queueTask(1, rebuild::startIfHome);
+        new FileExpiry(homes, scope).start();
     }
 
     private boolean maySeal() {
@@ -97,22 +108,55 @@ public final class PayFileService {
                 .setResult(AdminResult.getDefaultInstance())
                 .setPayFile(content));
         Runnable refuseSeal = () -> onComplete.accept(createSealRefusal());
-        if (!isHome() || !request.getEmployer().equals(Employers.DEFAULT)) {
+        if (request.hasClaimPayments()) {
+            if (WageServer.hasEveryPayout(context.getState())) {
+                paymentClaims.claimPayments(request.getClaimPayments().getRowsList(), reply);
+            } else {
+                refuseSeal.run();
+            }
+        } else if (request.hasListEmployers() || request.hasListRuns() || request.hasGetEmployer()) {
+            commitLog.confirmEpoch(
+                    () -> rows.queueTask(WageClaims.PAGE_ROW_COUNT, () -> answerListing(request, reply)));
+        } else if (!homes.isHome(request.getEmployer())) {
             reply.accept(PayFileReplies.createError(Code.NOT_FOUND, "", "This shard is not the employer's home.")
                     .build());
-        } else if (request.hasAdmit()) {
-            admitRuns(request.getAdmit(), reply, refuseSeal);
         } else {
             int rowCount = request.getCountKeys().getIdempotencyKeysCount()
                     + request.getUpload().getPagesCount() * WageClaims.PAGE_ROW_COUNT / 10;
             rows.queueTask(rowCount, () -> {
-                if ((request.hasCreate() || request.hasSeal()) && !maySeal()) {
+                Home home = homes.getHome(request.getEmployer());
+                if ((request.hasCreate() || request.hasAdmit()) && !EmployerRegistry.isKnown(home.book())) {
+                    refuseUnknownEmployer(request, reply);
+                } else if (request.hasAdmit()) {
+                    admitRuns(home, request.getAdmit(), reply, refuseSeal);
+                } else if ((request.hasCreate() || request.hasSeal()) && !maySeal()) {
                     refuseSeal.run();
                 } else {
-                    performRequest(request, reply);
+                    performRequest(home, request, reply);
                 }
             });
         }
+    }
+
+    /** A deposed primary may lack the employer. */
+    private void refuseUnknownEmployer(PayFileRequest request, Consumer<PayFileReply> reply) {
+        commitLog.confirmEpoch(() -> reply.accept(
+                EmployerRegistry.createUnknownError(request.getEmployer()).build()));
+    }
+
+    private void answerListing(PayFileRequest request, Consumer<PayFileReply> reply) {
+        PayFileBook book = homes.getHome(request.getEmployer()).book();
+        PayFileReply.Builder content;
+        if (request.hasListEmployers()) {
+            content = employers.listEmployers(request.getListEmployers());
+        } else if (request.hasListRuns()) {
+            content = PayTimeIndex.listRuns(homes, request.getEmployer(), request.getListRuns());
+        } else {
+            content = EmployerRegistry.isKnown(book)
+                    ? PayFileReply.newBuilder().addEmployers(EmployerRegistry.createView(book))
+                    : EmployerRegistry.createUnknownError(request.getEmployer());
+        }
+        rows.awaitCommit(() -> reply.accept(content.build()));
     }
 
     private static AdminReply.Builder createRefusal(String message) {
@@ -128,15 +172,21 @@ public final class PayFileService {
         return refusal;
     }
 
-    private void performRequest(PayFileRequest request, Consumer<PayFileReply> reply) {
+    private void performRequest(Home home, PayFileRequest request, Consumer<PayFileReply> reply) {
+        DeclaredFiles declaredFiles = new DeclaredFiles(home, scope, pendingSeals);
         Consumer<PayFileReply.Builder> replyAfterCommit =
                 content -> rows.awaitCommit(() -> reply.accept(content.build()));
+        if (request.hasPutEmployer()) {
+            replyAfterCommit.accept(employers.putEmployer(home.book(), request.getPutEmployer()));
+            rebuild.startIfHome();
+            return;
+        }
         if (request.hasCreate()) {
             replyAfterCommit.accept(declaredFiles.createFile(request.getCreate()));
             return;
         }
         if (request.hasCountKeys()) {
-            replyAfterCommit.accept(countDeclaredKeys(request.getCountKeys()));
+            replyAfterCommit.accept(countDeclaredKeys(home, request.getCountKeys()));
             return;
         }
         StoredPayFile file = declaredFiles.findFile(request.getFileId()).orElse(null);
@@ -163,14 +213,19 @@ public final class PayFileService {
         }
     }
 
-    private PayFileReply.Builder countDeclaredKeys(PayFileRequest.RunKeys keys) {
+    private static PayFileReply.Builder countDeclaredKeys(Home home, PayFileRequest.RunKeys keys) {
         return PayFileReply.newBuilder()
                 .setKeyCount(keys.getIdempotencyKeysList().stream()
                         .filter(key -> home.index().isDeclared(home.index().readManifest(key), keys.getPayRunId()))
                         .count());
     }
 
-    private void admitRuns(PayFileRequest.Admission request, Consumer<PayFileReply> reply, Runnable refuse) {
+    private void admitRuns(Home home, PayFileRequest.Admission request, Consumer<PayFileReply> reply, Runnable refuse) {
+        if (request.getRunsCount() == 0) {
+            // Payouts without a run need only their employer.
+            rows.awaitCommit(() -> reply.accept(PayFileReply.getDefaultInstance()));
+            return;
+        }
         Map<Integer, Optional<RunAdmission>> verdicts = new TreeMap<>();
         for (int index = 0; index < request.getRunsCount(); index++) {
             int runIndex = index;
@@ -198,10 +253,11 @@ public final class PayFileService {
     public void completeRunRequest(
             PayRunRequest request, AdminReply.Builder reply, Consumer<AdminReply.Builder> onComplete) {
         String payRunId = request.getPayRunId();
-        if (!isHome() || !reply.hasPayRun()) {
+        if (!homes.isHome(Employers.parseEmployer(payRunId)) || !reply.hasPayRun()) {
             onComplete.accept(reply);
             return;
         }
+        Home home = homes.getHomeOf(payRunId);
         Runnable sendReply = () -> {
             reply.getPayRunBuilder().setFiles(home.book().getAppliedRun(payRunId));
             onComplete.accept(reply.setApplied(context.getState().getApplied()));

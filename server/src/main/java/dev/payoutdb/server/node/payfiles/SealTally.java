@@ -158,6 +158,9 @@ final class SealTally {
     /** Adds the admitted {@code file} to its {@code run}. */
     void addToRun(StoredPayFile.Builder file, StoredRunFiles.Builder run) {
         PayFileDeclaration declared = file.getDeclaration();
+        if (run.getPayTimeMs() == 0) {
+            run.setPayTimeMs(file.getReleasedAtMs());
+        }
         if (declared.hasControlTotal() && hasEveryKey(run.build())) {
             run.setIsControlled(true);
         } else if (!declared.hasControlTotal() && addsWage) {

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
@@ -30,29 +31,26 @@ final class WageImport {
     /** The first {@code rules_version} under which every payout of a run is admitted. */
     private static final int FIRST_RULES_VERSION = 6;
 
-    private record Group(String payRunId, long timeBucket) {}
+    private record Group(String employer, String payRunId, long timeBucket) {}
 
     private final ShardContext context;
-    private final PayFileBook book;
-    private final ClaimIndex index;
-    private final WageClient shards;
+    private final Homes homes;
 
-    WageImport(ShardContext context, PayFileBook book, ClaimIndex index, WageClient shards) {
-        this.context = context;
-        this.book = book;
-        this.index = index;
-        this.shards = shards;
+    WageImport(Homes homes) {
+        this.homes = homes;
+        context = homes.context;
     }
 
     /** Returns the epoch after which the claims must have been rebuilt: the last that lost files, 1 after an upgrade, or 0. */
     long getRequiredEpoch() {
         LedgerBook ledgers = context.getState().getLedgers();
-        boolean precedesFiles = ledgers.getAll().stream()
-                .findFirst()
-                .filter(first -> first.getStart().getRulesVersion() < FIRST_RULES_VERSION)
-                .isPresent();
+        boolean precedesFiles = homes.isHome(Employers.DEFAULT)
+                && ledgers.getAll().stream()
+                        .findFirst()
+                        .filter(first -> first.getStart().getRulesVersion() < FIRST_RULES_VERSION)
+                        .isPresent();
         return Math.max(
-                Math.max(ledgers.getDataLossEpoch(), book.getEmployer().getLostFileEpoch()), precedesFiles ? 1 : 0);
+                Math.max(ledgers.getDataLossEpoch(), homes.getShardRow().getLostFileEpoch()), precedesFiles ? 1 : 0);
     }
 
     /** Returns whether the shards may have payouts of runs that no file lists. */
@@ -98,10 +96,10 @@ final class WageImport {
     }
 
     private void scanPage(int shard, PayoutScan scan, Consumer<List<Wage>> onWages, Runnable onScanned) {
-        shards.sendQuery(shard, WageQuery.newBuilder().setScanPayouts(scan), reply -> {
+        homes.shards.sendQuery(shard, WageQuery.newBuilder().setScanPayouts(scan), reply -> {
             Lists.partition(reply.getWagesList(), WageClaims.PAGE_ROW_COUNT)
-                    .forEach(wages -> book.getRows().queueTask(wages.size(), () -> onWages.accept(wages)));
-            book.getRows().queueTask(1, () -> {
+                    .forEach(wages -> homes.rows.queueTask(wages.size(), () -> onWages.accept(wages)));
+            homes.rows.queueTask(1, () -> {
                 if (reply.hasNextPosition()) {
                     scanPage(
                             shard,
@@ -121,24 +119,29 @@ final class WageImport {
         wages.stream()
                 .filter(this::isUnknown)
                 .collect(Collectors.groupingBy(
-                        wage -> new Group(wage.getPayRunId(), wage.getCreatedAtMs() / TIME_BUCKET_MS),
+                        wage -> new Group(
+                                Employers.parseEmployer(wage.getClaim().getIdempotencyKey()),
+                                wage.getPayRunId(),
+                                wage.getCreatedAtMs() / TIME_BUCKET_MS),
                         LinkedHashMap::new,
                         Collectors.toList()))
-                .forEach((group, members) -> addFile(group.payRunId(), members));
+                .forEach((group, members) -> addFile(homes.getHome(group.employer()), group.payRunId(), members));
     }
 
     private boolean isUnknown(Wage wage) {
+        Home home = homes.getHomeOf(wage.getClaim().getIdempotencyKey());
+        ClaimIndex index = home.index();
         Claims manifest = index.readManifest(wage.getClaim().getIdempotencyKey());
         boolean isInRun =
                 index.streamRunClaims(manifest, wage.getPayRunId()).findAny().isPresent();
         // Without a destination, any admitted claim of the key is more exact.
         boolean isAdmitted = wage.getClaim().getDestinationHash().isEmpty()
-                ? manifest.live().stream().anyMatch(book::isAdmitted)
+                ? manifest.live().stream().anyMatch(home.book()::isAdmitted)
                 : index.findAdmitted(manifest, wage.getClaim()).isPresent();
         return !isAdmitted || (!wage.getPayRunId().isEmpty() && !isInRun);
     }
 
-    private WageClaim locateClaim(Wage wage) {
+    private static WageClaim locateClaim(PayFileBook book, Wage wage) {
         if (!wage.getClaim().getDestinationHash().isEmpty()) {
             return wage.getClaim();
         }
@@ -147,7 +150,8 @@ final class WageImport {
     }
 
     /** If only some of the claims commit, the next import adds the others in another file. */
-    private void addFile(String payRunId, List<Wage> wages) {
+    private void addFile(Home home, String payRunId, List<Wage> wages) {
+        PayFileBook book = home.book();
         StoredRunFiles run = book.getRun(payRunId);
         PayFileDeclaration.Builder declaration = PayFileDeclaration.newBuilder().setPayRunId(payRunId);
         if (run.hasPeriod()) {
@@ -160,7 +164,8 @@ final class WageImport {
                         context.getWallClockMs())
                 .getId()
                 .getNumber();
-        List<WageClaim> claims = wages.stream().map(this::locateClaim).toList();
+        List<WageClaim> claims =
+                wages.stream().map(wage -> locateClaim(book, wage)).toList();
         book.addPage(fileNumber, 0, claims);
         book.putFile(book.getFile(fileNumber).toBuilder()
                 .setState(State.ADMITTED)
@@ -171,15 +176,20 @@ final class WageImport {
         book.updateRun(
                 payRunId,
                 changed -> changed.setLastFileNumber(fileNumber)
+                        .setPayTimeMs(
+                                run.getPayTimeMs() != 0
+                                        ? run.getPayTimeMs()
+                                        : wages.getFirst().getCreatedAtMs())
                         .setIsControlled(run.getIsControlled()
                                 && wages.stream()
                                         .allMatch(wage -> wage.getClaim().getIsMatched())));
-        claims.forEach(
-                claim -> addClaim(claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
+        claims.forEach(claim ->
+                addClaim(home, claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
     }
 
     /** Such a payout is no row of the run's file, so a rerun of that file must not need its key. */
     private boolean isReplacementWithinRun(WageClaim claim, String payRunId) {
+        ClaimIndex index = homes.getHomeOf(claim.getIdempotencyKey()).index();
         return !claim.getReplaces().isEmpty()
                 && (Reissues.isReissue(claim.getIdempotencyKey(), claim.getReplaces())
                         || index.streamRunClaims(index.readManifest(claim.getReplaces()), payRunId)
@@ -187,7 +197,9 @@ final class WageImport {
                                 .isPresent());
     }
 
-    private void addClaim(WageClaim claim, String payRunId) {
+    private void addClaim(Home home, WageClaim claim, String payRunId) {
+        ClaimIndex index = home.index();
+        PayFileBook book = home.book();
         Claims manifest = index.readManifest(claim.getIdempotencyKey());
         if (index.streamRunClaims(manifest, payRunId).findAny().isEmpty() && !isReplacementWithinRun(claim, payRunId)) {
             book.updateRun(payRunId, run -> run.setKeyCount(run.getKeyCount() + 1));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.ClaimFence;
@@ -69,7 +70,7 @@ public final class WageServer {
         Runnable answer = () -> {
             List<IndexEntry> entries = query.hasScanPayouts() ? listEntries(query.getScanPayouts()) : List.of();
             List<String> keys = Stream.concat(
-                            entries.stream().map(IndexEntry::idempotencyKey),
+                            streamOwnKeys(query, entries),
                             query.getLookupsList().stream().map(Lookup::getIdempotencyKey))
                     .toList();
             ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
@@ -96,15 +97,23 @@ public final class WageServer {
         WageReply.Builder reply = WageReply.newBuilder();
         query.getLookupsList().forEach(lookup -> reply.addResults(lookUp(lookup)));
         if (query.hasScanRuns()) {
-            addRuns(query.getScanRuns(), reply);
+            addRuns(query.getScanRuns(), query.getHomeShard(), reply);
         }
-        entries.stream()
-                .map(entry -> state.getPayoutView(entry.idempotencyKey()))
+        streamOwnKeys(query, entries)
+                .map(state::getPayoutView)
                 .filter(payout -> isSelected(payout, query.getScanPayouts()))
                 .forEach(payout -> reply.addWages(createWage(payout)));
         return entries.isEmpty()
                 ? reply
                 : reply.setNextPosition(entries.getLast().position());
+    }
+
+    private Stream<String> streamOwnKeys(WageQuery query, List<IndexEntry> entries) {
+        return entries.stream().map(IndexEntry::idempotencyKey).filter(key -> hasHome(key, query.getHomeShard()));
+    }
+
+    private boolean hasHome(String storedId, int homeShard) {
+        return context.getTopology().getShardMap().getHomeShard(Employers.parseEmployer(storedId)) == homeShard;
     }
 
     private WageReply.Result.Builder lookUp(Lookup lookup) {
@@ -194,9 +203,12 @@ public final class WageServer {
     }
 
     /** Lists the runs of which a scan of the recent payouts does not tell everything. */
-    private void addRuns(WageQuery.RunScan scan, WageReply.Builder reply) {
+    private void addRuns(WageQuery.RunScan scan, int homeShard, WageReply.Builder reply) {
         List<String> payRunIds = state.getPayRuns().scanPayRunIds(scan.getAfterPayRunId(), WageClaims.PAGE_ROW_COUNT);
         for (String payRunId : payRunIds) {
+            if (!hasHome(payRunId, homeShard)) {
+                continue;
+            }
             StoredPayRun stored = requireNonNull(state.getPayRuns().findPayRun(payRunId));
             WageReply.Run.Builder run = WageReply.Run.newBuilder()
                     .setPayRunId(payRunId)

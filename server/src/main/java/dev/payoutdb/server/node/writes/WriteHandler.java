@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,7 @@ public final class WriteHandler {
     private final Map<Integer, Long> appendedClaimFences = new HashMap<>();
     private final Set<String> appendedCancellations = new HashSet<>();
     private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
+    private Predicate<PayoutRequest> isClaimedByOther = _ -> false;
     private long requestCount;
     private long openRequestBytes;
 
@@ -79,6 +81,11 @@ public final class WriteHandler {
         scope.onClose(() -> openRequests
                 .values()
                 .forEach(open -> refuse(context, open.router(), open.request(), WriteStatus.OUTCOME_UNKNOWN)));
+    }
+
+    /** Sets the test of whether another employer has claimed the payment of a new payout. */
+    public void setPaymentCheck(Predicate<PayoutRequest> isClaimedByOther) {
+        this.isClaimedByOther = isClaimedByOther;
     }
 
     /** Answers a claim or write request without results. */
@@ -227,6 +234,9 @@ public final class WriteHandler {
         if (write.hasAdmission() && !applyAdmission(write)) {
             return recordRejection(
                     writeId, createResult(Outcome.STALE_ADMISSION).build());
+        }
+        if (isClaimedByOther.test(request)) {
+            return recordRejection(writeId, createResult(Outcome.OTHER_EMPLOYER).build());
         }
         Optional<String> replacementRefusal = appender.findReplacementRefusal(submission);
         if (replacementRefusal.isPresent()) {

@@ -16,11 +16,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rows about the files of the employers whose home this shard is. Records carry whole rows, so this table interprets none. */
 public final class HomeTable implements WriteBackTable {
+    /** The first byte of the keys that {@link #scanRows} finds. */
+    public static final byte ORDERED_KEY_PREFIX = 0;
+
     /** The heap that a changed row takes beside its bytes. */
     private static final int ROW_OVERHEAD_BYTES = 150;
 
@@ -29,6 +35,8 @@ public final class HomeTable implements WriteBackTable {
 
     /** The event loop reads the rest of a larger load itself. */
     private static final int MAX_LOAD_BYTES = 1 << 20;
+
+    private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
     /** A row that another thread reads. The event loop sets {@code isLoaded} afterward. */
     private static final class Slot {
@@ -52,6 +60,9 @@ public final class HomeTable implements WriteBackTable {
     // An empty value is a deletion.
     private Map<ByteString, ByteString> dirty = new HashMap<>();
     private Map<ByteString, ByteString> frozen = new HashMap<>();
+    // Those of the same changes whose keys are ordered.
+    private NavigableMap<ByteString, ByteString> orderedDirty = createOrderedMap();
+    private NavigableMap<ByteString, ByteString> orderedFrozen = createOrderedMap();
     private long dirtyBytes;
 
     public HomeTable(KeyValueStore store) {
@@ -61,6 +72,9 @@ public final class HomeTable implements WriteBackTable {
     public void applyUpdate(HomeUpdate update) {
         for (HomeUpdate.Change change : update.getChangesList()) {
             dirty.put(change.getKey(), change.getValue());
+            if (change.getKey().byteAt(0) == ORDERED_KEY_PREFIX) {
+                orderedDirty.put(change.getKey(), change.getValue());
+            }
             if (!readAhead.isEmpty()) {
                 readAhead.remove(change.getKey());
             }
@@ -81,6 +95,30 @@ public final class HomeTable implements WriteBackTable {
             row = frozen.get(key);
         }
         return row != null ? row : readStoredRow(key);
+    }
+
+    /** Returns the first {@code limit} rows from {@code startKey} to before {@code endKey}, which both begin with {@link #ORDERED_KEY_PREFIX}. */
+    public SortedMap<ByteString, ByteString> scanRows(ByteString startKey, ByteString endKey, int limit) {
+        NavigableMap<ByteString, ByteString> rows = createOrderedMap();
+        ByteString fromKey = startKey;
+        while (rows.size() < limit && KEY_ORDER.compare(fromKey, endKey) < 0) {
+            List<KeyValueStore.Row> stored = store.scan(encodeKey(fromKey), encodeKey(endKey), limit);
+            stored.forEach(row -> rows.put(
+                    ByteString.copyFrom(row.key(), 1, row.key().length - 1), ByteString.copyFrom(row.value())));
+            ByteString toKey = stored.size() < limit ? endKey : rows.lastKey().concat(ByteString.copyFrom(new byte[1]));
+            rows.putAll(orderedFrozen.subMap(fromKey, toKey));
+            rows.putAll(orderedDirty.subMap(fromKey, toKey));
+            rows.values().removeIf(ByteString::isEmpty);
+            fromKey = toKey;
+        }
+        while (rows.size() > limit) {
+            rows.pollLastEntry();
+        }
+        return rows;
+    }
+
+    private static NavigableMap<ByteString, ByteString> createOrderedMap() {
+        return new TreeMap<>(KEY_ORDER);
     }
 
     private ByteString readStoredRow(ByteString key) {
@@ -127,6 +165,8 @@ public final class HomeTable implements WriteBackTable {
     public Iterable<Mutation> freezeGeneration() {
         Map<ByteString, ByteString> generation = dirty;
         frozen = generation;
+        orderedFrozen = orderedDirty;
+        orderedDirty = createOrderedMap();
         dirty = new HashMap<>();
         dirtyBytes = 0;
         return () -> generation.entrySet().stream()
@@ -139,6 +179,7 @@ public final class HomeTable implements WriteBackTable {
 
     @Override
     public void dropFrozenGeneration() {
+        orderedFrozen = createOrderedMap();
         frozen = new HashMap<>();
     }
 

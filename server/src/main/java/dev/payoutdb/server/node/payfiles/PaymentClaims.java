@@ -1,0 +1,128 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.writes.PayoutAppender;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each payment to the first employer that submits it, so that a rerun under another employer pays nothing. A payment is a key,
+ * an account, an amount and a destination, as the employer writes them. Its claim is on the shard that would hold it as a payout of
+ * the employer default, whose payouts therefore need no claim.
+ */
+final class PaymentClaims {
+    private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {1});
+    private static final int HASH_BYTES = 16;
+
+    private final HomeRows rows;
+    private final ShardState state;
+    private final CommitLog commitLog;
+    private final PayoutAppender appender;
+
+    /** Null until the first use, which follows the application of the previous epoch's tail. */
+    private @Nullable Boolean hasClaims;
+
+    PaymentClaims(HomeRows rows, ShardState state, CommitLog commitLog, PayoutAppender appender) {
+        this.rows = rows;
+        this.state = state;
+        this.commitLog = commitLog;
+        this.appender = appender;
+    }
+
+    /** Returns whether {@code request} is of the employer default, and another employer has claimed its payment. */
+    boolean isClaimedByOther(PayoutRequest request) {
+        return hasClaims()
+                && Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)
+                && !rows.getRow(createKey(WageClaims.create(request, ""))).isEmpty();
+    }
+
+    private boolean hasClaims() {
+        if (hasClaims == null) {
+            hasClaims = Homes.readShardRow(rows).getHasPaymentClaims();
+        }
+        return hasClaims;
+    }
+
+    /** Claims {@code payments}, and replies with the indexes of those that another employer has. */
+    void claimPayments(List<WageClaim> payments, Consumer<PayFileReply> onCommitted) {
+        rows.readAhead(
+                payments.stream().map(PaymentClaims::createKey).toList(),
+                () -> rows.queueTask(payments.size(), () -> {
+                    if (payments.stream().anyMatch(this::hasUnappliedDefaultPayout)) {
+                        commitLog.awaitAllApplied(() -> claimPayments(payments, onCommitted));
+                        return;
+                    }
+                    PayFileReply.Builder reply = PayFileReply.newBuilder();
+                    for (int index = 0; index < payments.size(); index++) {
+                        if (!claimPayment(payments.get(index))) {
+                            reply.addConflictIndexes(index);
+                        }
+                    }
+                    rows.awaitCommit(() -> onCommitted.accept(reply.build()));
+                }));
+    }
+
+    private boolean hasUnappliedDefaultPayout(WageClaim payment) {
+        return appender.getUnappliedPosition(Employers.toLocalId(payment.getIdempotencyKey())) != 0;
+    }
+
+    private boolean claimPayment(WageClaim payment) {
+        ByteString key = createKey(payment);
+        ByteString employer = ByteString.copyFromUtf8(Employers.parseEmployer(payment.getIdempotencyKey()));
+        ByteString owner = rows.getRow(key);
+        if (!owner.isEmpty()) {
+            return owner.equals(employer);
+        }
+        if (isDefaultPayout(payment)) {
+            return false;
+        }
+        if (!hasClaims()) {
+            hasClaims = true;
+            Homes.updateShardRow(rows, shard -> shard.setHasPaymentClaims(true));
+        }
+        rows.putRow(key, employer);
+        return true;
+    }
+
+    /** An unresolved payout has no body, so its destination may be any. */
+    private boolean isDefaultPayout(WageClaim payment) {
+        StoredPayoutOrBuilder payout = state.findPayoutView(Employers.toLocalId(payment.getIdempotencyKey()));
+        return payout != null
+                && payout.getEvidence().getAccountId().equals(Employers.toLocalId(payment.getAccountId()))
+                && payout.getEvidence().getAmountMinor() == payment.getAmountMinor()
+                && payout.getEvidence().getCurrency().equalsIgnoreCase(payment.getCurrency())
+                && (payout.getBody().isEmpty()
+                        || WageClaims.create(Protos.parse(PayoutRequest.parser(), payout.getBody()), "")
+                                .getDestinationHash()
+                                .equals(payment.getDestinationHash()));
+    }
+
+    /** The hash is stored, so its input must never change. */
+    private static ByteString createKey(WageClaim payment) {
+        String text = String.join(
+                "\0",
+                Employers.toLocalId(payment.getIdempotencyKey()),
+                Employers.toLocalId(payment.getAccountId()),
+                Long.toString(payment.getAmountMinor()),
+                payment.getCurrency());
+        byte[] hash = Hashing.sha256()
+                .newHasher()
+                .putString(text, StandardCharsets.UTF_8)
+                .putBytes(payment.getDestinationHash().toByteArray())
+                .hash()
+                .asBytes();
+        return KEY_PREFIX.concat(ByteString.copyFrom(hash, 0, HASH_BYTES));
+    }
+}
