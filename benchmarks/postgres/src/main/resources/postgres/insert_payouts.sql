@@ -1,7 +1,7 @@
 -- Every statement locks the totals in key order, which prevents deadlocks.
 WITH created AS (
-    INSERT INTO payout (idempotency_key, account_id, amount_minor, currency, routing_number, account_number, holder_name, reference)
-    SELECT * FROM unnest($1::text[], $2::text[], $3::bigint[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[])
+    INSERT INTO payout (idempotency_key, account_id, amount_minor, currency, routing_number, account_number, holder_name, reference, pay_run_id)
+    SELECT * FROM unnest($1::text[], $2::text[], $3::bigint[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[], $9::text[])
     ON CONFLICT DO NOTHING
     RETURNING idempotency_key, position, created_at, account_id, currency, amount_minor
 ), totals AS (

@@ -14,9 +14,11 @@ CREATE TABLE payout (
     account_number  text NOT NULL,
     holder_name     text NOT NULL,
     reference       text,
-    receipt_id      text
+    receipt_id      text,
+    pay_run_id      text
 ) WITH (fillfactor = 45, autovacuum_enabled = off);
 CREATE INDEX ON payout (account_id, position);
+CREATE INDEX ON payout (pay_run_id, position) WHERE pay_run_id IS NOT NULL;
 
 CREATE TABLE account_total (
     pending_count   bigint NOT NULL DEFAULT 0,

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.base.Strings;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.PayoutRequest;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
@@ -89,7 +91,8 @@ final class ApiVerticle extends VerticleBase {
         } else if (request.method().equals(HttpMethod.POST)) {
             return request.body().compose(body -> switch (path) {
                 case "/v1/payouts" -> createPayout(JsonBodies.decode(body, PayoutJson::readRequest));
-                case "/v1/payout-batches" -> createPayouts(JsonBodies.decodeArray(body, PayoutJson::readRequest));
+                case "/v1/payout-batches" ->
+                    createPayouts(JsonBodies.decodeArray(body, parser -> PayoutJson.readSubmission(parser, null, "")));
                 case "/v1/payout-lookups" ->
                     lookUpPayouts(selectServer(request), JsonBodies.decodeArray(body, JsonParser::getText));
                 default -> Future.succeededFuture(Reply.fromError(404, "unknown_path"));
@@ -125,8 +128,13 @@ final class ApiVerticle extends VerticleBase {
                         : Reply.fromError(409, "idempotency_conflict"));
     }
 
-    private Future<Reply> createPayouts(List<PayoutRequest> requests) {
-        return store.createPayouts(requests)
+    private Future<Reply> createPayouts(List<PayoutSubmission> submissions) {
+        List<PayoutRequest> requests =
+                submissions.stream().map(PayoutSubmission::request).toList();
+        String[] payRunIds = submissions.stream()
+                .map(submission -> Strings.emptyToNull(submission.payRunId()))
+                .toArray(String[]::new);
+        return store.createPayouts(requests, payRunIds)
                 .map(payouts -> new Reply(200, JsonBodies.encodeArray("results", requests, (json, request) -> {
                     Payout payout = requireNonNull(payouts.get(request.getIdempotencyKey()));
                     writeResult(json, payout.request().equals(request) ? payout : null, 409, "idempotency_conflict");

@@ -47,8 +47,8 @@ final class PayoutStore {
                 .map(payouts -> requireNonNull(payouts.get(request.getIdempotencyKey())));
     }
 
-    /** Returns the stored payouts by key. */
-    Future<Map<String, Payout>> createPayouts(List<PayoutRequest> requests) {
+    /** Returns the stored payouts by key. {@code payRunIds} has one element for each request, which is null without a run. */
+    Future<Map<String, Payout>> createPayouts(List<PayoutRequest> requests, @Nullable String[] payRunIds) {
         Tuple columns = Tuple.of(
                 collectColumn(requests, PayoutRequest::getIdempotencyKey),
                 collectColumn(requests, PayoutRequest::getAccountId),
@@ -57,7 +57,8 @@ final class PayoutStore {
                 collectColumn(requests, request -> request.getDestination().getRoutingNumber()),
                 collectColumn(requests, request -> request.getDestination().getAccountNumber()),
                 collectColumn(requests, request -> request.getDestination().getHolderName()),
-                collectColumn(requests, PayoutStore::getReference));
+                collectColumn(requests, PayoutStore::getReference),
+                payRunIds);
         return primary.preparedQuery(INSERT_MANY).execute(columns).compose(rows -> collectPayouts(requests, rows));
     }
 
@@ -84,7 +85,7 @@ final class PayoutStore {
             vertx.setTimer(groupIntervalMs, _ -> {
                 List<PayoutRequest> group = openGroup;
                 openGroup = new ArrayList<>();
-                createPayouts(group).onComplete(openGroupResult);
+                createPayouts(group, new String[group.size()]).onComplete(openGroupResult);
             });
         }
         if (!openGroupKeys.add(request.getIdempotencyKey())) {

@@ -13,7 +13,8 @@ enum Workload {
     SINGLE_PAYOUTS(12_000, Metric.PAYOUTS_ACKNOWLEDGED, Latency.ACKNOWLEDGEMENT),
     BATCHED_PAYOUTS(12_000, Metric.PAYOUTS_ACKNOWLEDGED, Latency.ACKNOWLEDGEMENT),
     SINGLE_READS(30_000, Metric.READS_ANSWERED, Latency.READ),
-    BULK_LOOKUPS(100_000, Metric.LOOKUP_KEYS, Latency.READ);
+    BULK_LOOKUPS(100_000, Metric.LOOKUP_KEYS, Latency.READ),
+    PAY_RUNS(12_000, Metric.PAYOUTS_ACKNOWLEDGED, Latency.ACKNOWLEDGEMENT);
 
     private static final int BATCH_SIZE = 100;
     /** Short, and with uniform targets, so that a router's cache answers few reads. PostgreSQL's service has none. */
@@ -46,6 +47,11 @@ enum Workload {
                 profile.payoutsPerSecond(rate)
                         .batches(1, BATCH_SIZE)
                         .replayRatio(0)
+                        .conflictRatio(0)
+                        .build();
+            case PAY_RUNS ->
+                profile.payoutsPerSecond(rate)
+                        .payRunFraction(1)
                         .conflictRatio(0)
                         .build();
             case SINGLE_READS ->

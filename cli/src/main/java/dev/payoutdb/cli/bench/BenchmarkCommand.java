@@ -77,7 +77,8 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "The generator's event loops. Default: one for each 15,000 reads a second, and at least 2.")
+            description =
+                    "The generator's event loops. Default: one for each 15,000 reads and payouts a second, and at least 2.")
     @Nullable
     Integer threadCount;
 
@@ -154,7 +155,8 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                 : resumeHistory(resumeDirectory, client);
         int threads = threadCount != null
                 ? threadCount
-                : Math.max(2, (int) Math.ceil(traffic.readsPerShard * shardCount / generatorCount / 15_000));
+                : Math.max(2, (int) Math.ceil(
+                        (traffic.readsPerShard + traffic.payoutsPerShard) * shardCount / generatorCount / 15_000));
         try (LoadGenerator generator =
                 new LoadGenerator(endpoints, history, new LoadGenerator.Options(threads, connectionCount))) {
             Benchmark.Options options = new Benchmark.Options(

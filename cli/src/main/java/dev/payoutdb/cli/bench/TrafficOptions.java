@@ -39,10 +39,17 @@ final class TrafficOptions {
     Integer hotShard;
 
     @Option(
+            names = "--pay-run-fraction",
+            paramLabel = "X",
+            description =
+                    "The fraction of payouts sent in pay runs, with a median of 5 rows and a mean of 60. Default: 0.")
+    double payRunFraction;
+
+    @Option(
             names = "--batch-fraction",
             paramLabel = "X",
             defaultValue = "0.5",
-            description = "The fraction of payouts sent in batches. Default: ${DEFAULT-VALUE}.")
+            description = "The fraction of the other payouts sent in batches. Default: ${DEFAULT-VALUE}.")
     double batchFraction;
 
     @Option(names = "--batch-size", paramLabel = "N", defaultValue = "20", description = "Default: ${DEFAULT-VALUE}.")
@@ -114,6 +121,7 @@ final class TrafficOptions {
                 .readsPerSecond(readsPerShard * shardCount / generatorCount)
                 .accountCount(getAccountCount(shardCount))
                 .shard(hotShard == null ? OptionalInt.empty() : OptionalInt.of(hotShard))
+                .payRunFraction(payRunFraction)
                 .batches(batchFraction, batchSize)
                 .replayRatio(replayRatio)
                 .conflictRatio(conflictRatio)

@@ -9,6 +9,7 @@ import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.history.CheckOptions;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.HistoryChecker;
+import dev.payoutdb.testbed.history.LatencySummary;
 import dev.payoutdb.testbed.history.Verdict;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.LoadGenerator;
@@ -17,6 +18,7 @@ import dev.payoutdb.testbed.load.LoadResult;
 import dev.payoutdb.testbed.load.Metric;
 import dev.payoutdb.testbed.load.Payroll;
 import dev.payoutdb.testbed.load.PayrollResult;
+import dev.payoutdb.testbed.load.ShardLatencies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -57,6 +60,7 @@ public final class Benchmark {
         final Map<String, Integer> phaseStartSeconds = new LinkedHashMap<>();
         final Map<String, Double> figures = new LinkedHashMap<>();
         final List<FailoverTiming> failovers = new ArrayList<>();
+        final Map<String, ShardLatencies> latenciesByPrefix = new LinkedHashMap<>();
         private final Load load;
         private final History history;
 
@@ -114,6 +118,7 @@ public final class Benchmark {
         }
         LoadResult result = load.stop();
         addEfficiency(measurements, result.summarize((int) options.warmUp().toSeconds(), endSecond), usage);
+        measurements.latenciesByPrefix.forEach((prefix, latencies) -> addLatencies(measurements, prefix, latencies));
         if (options.outputDirectory() != null) {
             new SavedRun(
                             generator.getHistory(),
@@ -131,6 +136,9 @@ public final class Benchmark {
                 measurements.figures,
                 measurements.failovers,
                 usage,
+                measurements.latenciesByPrefix.values().stream()
+                        .mapToLong(latencies -> latencies.getFailedWriteCount() + latencies.getFailedReadCount())
+                        .sum(),
                 verdict);
     }
 
@@ -150,6 +158,20 @@ public final class Benchmark {
 
     void logProgress(String message) {
         log.accept(message);
+    }
+
+    private static void addLatencies(Measurements measurements, String namePrefix, ShardLatencies latencies) {
+        for (ShardLatencies.Group group : ShardLatencies.Group.values()) {
+            LatencySummary latency = latencies.getLatency(group);
+            String name = namePrefix + group.name().toLowerCase(Locale.ROOT);
+            if (latency.count() > 0) {
+                measurements.figures.put(name + "_p99_ms", latency.p99Ms());
+                measurements.figures.put(name + "_p999_ms", latency.p999Ms());
+                measurements.figures.put(name + "_max_ms", latency.maxMs());
+            }
+        }
+        measurements.figures.put(namePrefix + "failed_writes", (double) latencies.getFailedWriteCount());
+        measurements.figures.put(namePrefix + "failed_reads", (double) latencies.getFailedReadCount());
     }
 
     private static void addEfficiency(

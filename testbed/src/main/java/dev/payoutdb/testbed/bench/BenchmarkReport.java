@@ -14,17 +14,23 @@ import java.util.Map;
  *
  * @param phases the load's totals in each phase of the run, in order
  * @param figures the benchmark's own measurements, each named with its unit
+ * @param failedRequestCount the requests that failed in an interval in which the benchmark allows no failure
  */
 public record BenchmarkReport(
         Map<String, LoadResult.Summary> phases,
         Map<String, Double> figures,
         List<FailoverTiming> failovers,
         Map<String, ResourceMeter.Usage> resources,
+        long failedRequestCount,
         Verdict verdict) {
     private static final double MAX_SCHEDULING_P99_MS = 100;
 
-    /** Returns whether the figures count: every promise was kept, and nothing was left that could be settled. */
     public boolean isPassed() {
+        return isHistoryValid() && failedRequestCount == 0;
+    }
+
+    /** Returns whether the figures count: every promise was kept, and nothing was left that could be settled. */
+    private boolean isHistoryValid() {
         return verdict.isPassed() && verdict.isSettled();
     }
 
@@ -69,7 +75,8 @@ public record BenchmarkReport(
                         isLoadOffered()
                                 ? ""
                                 : "WARNING: the load was not offered in full; see the generator lines.%n".formatted())
-                .append(isPassed() ? "" : "FAILED: these figures do not count.%n".formatted())
+                .append(failedRequestCount == 0 ? "" : "FAILED: %,d requests failed.%n".formatted(failedRequestCount))
+                .append(isHistoryValid() ? "" : "FAILED: these figures do not count.%n".formatted())
                 .toString();
     }
 

@@ -15,7 +15,9 @@ import dev.payoutdb.testbed.history.ApiModel.Node;
 import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.KeySpace;
+import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.LoadGenerator;
+import dev.payoutdb.testbed.load.ShardLatencies;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
@@ -27,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -50,6 +54,9 @@ public record FailoverBenchmark(
     /** How long before the second death its gap begins to grow. */
     private static final Duration SECOND_GAP_DURATION = Duration.ofSeconds(4);
 
+    /** How long the other shards' latencies are measured before the stall. */
+    private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
+
     /** {@code shards} are as they were just before the death. */
     private record PendingFailover(FailoverProbe probe, List<Shard> shards, long deathMicros) {}
 
@@ -60,16 +67,24 @@ public record FailoverBenchmark(
     }
 
     public BenchmarkReport run(Benchmark benchmark) throws IOException {
-        return benchmark.measure(burst ? FAILOVER_TIMEOUT.multipliedBy(3) : GAP_TIMEOUT, (_, measurements) -> {
-            PendingFailover first = causeFailover(benchmark, measurements, "", 0);
+        return benchmark.measure(burst ? FAILOVER_TIMEOUT.multipliedBy(3) : GAP_TIMEOUT, (load, measurements) -> {
+            History history = benchmark.getGenerator().getHistory();
+            if (!region && benchmark.getGenerator().getShardMap().shardCount() > 1) {
+                measurements.beginPhase("before");
+                ShardLatencies baseline = load.recordShardLatencies(Set.of(0));
+                measurements.latenciesByPrefix.put("before_", baseline);
+                benchmark.getGenerator().sleepUntil(history.getTimeMicros() + BASELINE_DURATION.toNanos() / 1000);
+                baseline.endInterval(history.getTimeMicros());
+            }
+            PendingFailover first = causeFailover(benchmark, load, measurements, "", 0);
             Optional<PendingFailover> second = secondDeathDelay.map(delay -> {
                 benchmark
                         .getGenerator()
                         .sleepUntil(first.deathMicros()
                                 + delay.minus(SECOND_GAP_DURATION).toNanos() / 1000);
-                return causeFailover(benchmark, measurements, "second ", first.deathMicros() + delay.toNanos() / 1000);
+                return causeFailover(
+                        benchmark, load, measurements, "second ", first.deathMicros() + delay.toNanos() / 1000);
             });
-            History history = benchmark.getGenerator().getHistory();
             addFigures(history, measurements, "", first);
             second.ifPresent(failover -> {
                 addFigures(history, measurements, "second_", failover);
@@ -80,7 +95,11 @@ public record FailoverBenchmark(
 
     /** Fills the gaps, destroys their primaries no earlier than {@code notBeforeMicros}, and waits for the sign-offs. */
     private PendingFailover causeFailover(
-            Benchmark benchmark, Benchmark.Measurements measurements, String phasePrefix, long notBeforeMicros) {
+            Benchmark benchmark,
+            Load load,
+            Benchmark.Measurements measurements,
+            String phasePrefix,
+            long notBeforeMicros) {
         LocalCluster cluster = benchmark.getCluster();
         LoadGenerator generator = benchmark.getGenerator();
         ApiClient api = new ApiClient(generator.getEndpoints());
@@ -99,12 +118,16 @@ public record FailoverBenchmark(
         benchmark.logProgress("Destroying " + target);
         measurements.beginPhase(phasePrefix + "failover");
         FailoverProbe probe = region ? FailoverProbe.startForAllShards(generator) : FailoverProbe.start(generator, 0);
+        ShardLatencies latencies =
+                load.recordShardLatencies(shards.stream().map(Shard::shard).collect(Collectors.toSet()));
+        measurements.latenciesByPrefix.put(phasePrefix.replace(' ', '_'), latencies);
         long deathMicros = generator.getHistory().getTimeMicros();
         cluster.destroy(death, target);
         // The primary is dead, so this adds nothing to what the standby has. It lets replicas follow the new one.
         cluster.resumeReplication(scope);
 
         probe.awaitLedgers(FAILOVER_TIMEOUT);
+        latencies.endInterval(generator.getHistory().getTimeMicros());
         return new PendingFailover(probe, shards, deathMicros);
     }
 

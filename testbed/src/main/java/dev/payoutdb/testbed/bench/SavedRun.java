@@ -57,6 +57,7 @@ public record SavedRun(History history, LoadResult result, long startMicros, int
                 Map.of(),
                 List.of(),
                 Map.of(),
+                0,
                 verdict);
     }
 

@@ -1,6 +1,7 @@
 package dev.payoutdb.testbed.load;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,13 @@ public final class Load {
     /** Returns the seconds that have been completed. */
     public LoadResult getResult() {
         return statistics.getResult();
+    }
+
+    /** Starts to record the requests that finish from now on. */
+    public ShardLatencies recordShardLatencies(Set<Integer> affectedShards) {
+        ShardLatencies latencies = new ShardLatencies(affectedShards);
+        statistics.addShardLatencies(latencies);
+        return latencies;
     }
 
     /** Starts no more reads and replays. New payouts continue. */

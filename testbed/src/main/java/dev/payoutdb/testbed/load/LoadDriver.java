@@ -15,8 +15,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts one worker's share of a load on schedule, whether or not earlier requests have been answered. */
 final class LoadDriver {
@@ -34,6 +36,7 @@ final class LoadDriver {
     private final History history;
     private final LoadStatistics statistics;
     private final TargetSelector selector;
+    private final PayRunSequence payRuns;
     private final double recordedFraction;
     private final Deque<Session> idleSessions = new ArrayDeque<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -50,6 +53,7 @@ final class LoadDriver {
         this.history = traffic.history();
         this.statistics = traffic.statistics();
         this.selector = new TargetSelector(traffic);
+        this.payRuns = new PayRunSequence(traffic.random());
         this.recordedFraction = computeRecordedFraction(profile);
         int shardCount = traffic.observer().getShardMap().shardCount();
         this.writeQuota = new ShardQuota(shardCount, MAX_IN_FLIGHT_PER_KIND);
@@ -75,10 +79,13 @@ final class LoadDriver {
     CompletableFuture<Void> start(long startMicros, double share) {
         traffic.worker().execute(() -> {
             endMicros = startMicros + profile.duration.toNanos() / 1000;
-            double singleRate = share * profile.payoutsPerSecond * (1 - profile.batchFraction);
-            double batchRate = share * profile.payoutsPerSecond * profile.batchFraction / profile.batchSize;
-            startArrivals(startMicros, singleRate, time -> submitPayouts(time, false));
-            startArrivals(startMicros, batchRate, time -> submitPayouts(time, true));
+            double payRunRate = share * profile.payoutsPerSecond * profile.payRunFraction;
+            double otherRate = share * profile.payoutsPerSecond - payRunRate;
+            double singleRate = otherRate * (1 - profile.batchFraction);
+            double batchRate = otherRate * profile.batchFraction / profile.batchSize;
+            startWeightedArrivals(startMicros, payRunRate, this::submitPayRunPart);
+            startArrivals(startMicros, singleRate, time -> submitPayouts(time, 1, false, null));
+            startArrivals(startMicros, batchRate, time -> submitPayouts(time, profile.batchSize, true, null));
             startArrivals(startMicros, singleRate * profile.replayRatio, _ -> submitReplays(false));
             startArrivals(startMicros, batchRate * profile.replayRatio, _ -> submitReplays(true));
             startArrivals(startMicros, share * profile.payoutsPerSecond * profile.conflictRatio, _ -> submitConflict());
@@ -99,13 +106,21 @@ final class LoadDriver {
     }
 
     private void startArrivals(long startMicros, double ratePerSecond, LongConsumer action) {
+        startWeightedArrivals(startMicros, ratePerSecond, scheduledMicros -> {
+            action.accept(scheduledMicros);
+            return 1;
+        });
+    }
+
+    /** {@code action} returns how many units of {@code ratePerSecond} its arrival has used. */
+    private void startWeightedArrivals(long startMicros, double ratePerSecond, LongToIntFunction action) {
         if (ratePerSecond > 0) {
             runArrivals(traffic.random().nextExponential() * 1e6 / ratePerSecond, startMicros, ratePerSecond, action);
         }
     }
 
     /** Starts the arrivals that are due. The next is {@code offsetMicros} after {@code startMicros}. */
-    private void runArrivals(double offsetMicros, long startMicros, double ratePerSecond, LongConsumer action) {
+    private void runArrivals(double offsetMicros, long startMicros, double ratePerSecond, LongToIntFunction action) {
         long nowMicros = history.getTimeMicros();
         double nextOffsetMicros = offsetMicros;
         do {
@@ -117,8 +132,8 @@ final class LoadDriver {
                 break;
             }
             statistics.recordLatency(Latency.SCHEDULING, nowMicros - scheduledMicros, 1);
-            action.accept(scheduledMicros);
-            nextOffsetMicros += traffic.random().nextExponential() * 1e6 / ratePerSecond;
+            int weight = action.applyAsInt(scheduledMicros);
+            nextOffsetMicros += (weight - 1 + traffic.random().nextExponential()) * 1e6 / ratePerSecond;
         } while (history.getTimeMicros() - nowMicros < MAX_TURN_MICROS);
         double resumedOffsetMicros = nextOffsetMicros;
         long delayMicros = startMicros + (long) nextOffsetMicros - history.getTimeMicros();
@@ -128,14 +143,21 @@ final class LoadDriver {
                         () -> runArrivals(resumedOffsetMicros, startMicros, ratePerSecond, action));
     }
 
-    private void submitPayouts(long scheduledMicros, boolean batch) {
-        int count = batch ? profile.batchSize : 1;
+    private int submitPayRunPart(long scheduledMicros) {
+        PayRunSequence.Part part = payRuns.drawPart();
+        submitPayouts(scheduledMicros, part.rowCount(), true, part.payRunId());
+        return part.rowCount();
+    }
+
+    private void submitPayouts(long scheduledMicros, int count, boolean batch, @Nullable String payRunId) {
         statistics.addCount(Metric.PAYOUTS_OFFERED, count);
         int firstIndex = history.addPayouts(
                 IntStream.generate(selector::pickPaidAccount).limit(count).toArray());
         submit(
                 IntStream.range(firstIndex, firstIndex + count).toArray(),
                 batch,
+                payRunId,
+                scheduledMicros,
                 (acknowledgedCount, nowMicros) -> {
                     statistics.addCount(Metric.PAYOUTS_ACKNOWLEDGED, acknowledgedCount);
                     statistics.recordLatency(Latency.ACKNOWLEDGEMENT, nowMicros - scheduledMicros, acknowledgedCount);
@@ -155,6 +177,8 @@ final class LoadDriver {
                 submit(
                         indexes,
                         batch,
+                        null,
+                        history.getTimeMicros(),
                         (acknowledgedCount, _) -> statistics.addCount(Metric.REPLAYS, acknowledgedCount),
                         _ -> {});
             }
@@ -162,14 +186,20 @@ final class LoadDriver {
     }
 
     private void submit(
-            int[] indexes, boolean batch, BiConsumer<Integer, Long> onAcknowledged, IntConsumer onFinished) {
+            int[] indexes,
+            boolean batch,
+            @Nullable String payRunId,
+            long scheduledMicros,
+            BiConsumer<Integer, Long> onAcknowledged,
+            IntConsumer onFinished) {
         List<Integer> shards = traffic.getPayoutShards(IntStream.of(indexes));
         if (!beginOperation(writeQuota, shards)) {
+            statistics.recordRequest(true, shards, scheduledMicros, history.getTimeMicros(), true);
             onFinished.accept(indexes.length);
             return;
         }
         Session session = acquireSession();
-        new WriteOperation(traffic, session, indexes, batch, new WriteOperation.Listener() {
+        new WriteOperation(traffic, session, indexes, batch, payRunId, new WriteOperation.Listener() {
                     @Override
                     public void onAcknowledged(int createdCount, int replayedCount, long nowMicros) {
                         onAcknowledged.accept(createdCount + replayedCount, nowMicros);
@@ -177,6 +207,8 @@ final class LoadDriver {
 
                     @Override
                     public void onFinished(int failedCount) {
+                        statistics.recordRequest(
+                                true, shards, scheduledMicros, history.getTimeMicros(), failedCount > 0);
                         onFinished.accept(failedCount);
                         releaseSession(session);
                         endOperation(writeQuota, shards);
@@ -243,6 +275,8 @@ final class LoadDriver {
                         endOperation(readQuota, shards);
                     })
                     .sendAttempt();
+        } else {
+            statistics.recordRequest(false, shards, scheduledMicros, history.getTimeMicros(), true);
         }
     }
 

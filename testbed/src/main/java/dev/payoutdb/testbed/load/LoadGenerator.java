@@ -199,7 +199,7 @@ public final class LoadGenerator implements AutoCloseable {
             };
             traffic.worker()
                     .execute(() -> new WriteOperation(
-                                    traffic, new Session(Observation.NO_SESSION, false), indexes, true, listener)
+                                    traffic, new Session(Observation.NO_SESSION, false), indexes, true, null, listener)
                             .sendAttempt());
             return finished;
         }

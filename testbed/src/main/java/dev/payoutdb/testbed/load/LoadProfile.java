@@ -28,6 +28,7 @@ public final class LoadProfile {
 
     double payoutsPerSecond;
     double readsPerSecond;
+    double payRunFraction;
     double batchFraction = 0.5;
     int batchSize = 20;
     double replayRatio = 0.01;
@@ -67,6 +68,13 @@ public final class LoadProfile {
         @CanIgnoreReturnValue
         public Builder readsPerSecond(double rate) {
             profile.readsPerSecond = checkRange("readsPerSecond", rate, 0, 1e7);
+            return this;
+        }
+
+        /** Sends {@code fraction} of the payouts in pay runs of uneven sizes. {@link #batches} divides the others. */
+        @CanIgnoreReturnValue
+        public Builder payRunFraction(double fraction) {
+            profile.payRunFraction = checkRange("payRunFraction", fraction, 0, 1);
             return this;
         }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Recorder;
@@ -21,6 +22,7 @@ final class LoadStatistics {
     private final Map<String, LongAdder> errors = new ConcurrentHashMap<>();
     private final Map<Latency, Recorder> recorders = new EnumMap<>(Latency.class);
     private final List<LoadResult.Interval> intervals = new ArrayList<>();
+    private final List<ShardLatencies> shardLatencies = new CopyOnWriteArrayList<>();
 
     LoadStatistics() {
         for (Latency latency : Latency.values()) {
@@ -42,6 +44,17 @@ final class LoadStatistics {
 
     void recordLatency(Latency latency, long micros, int count) {
         requireNonNull(recorders.get(latency)).recordValueWithCount(Math.clamp(micros, 0, MAX_LATENCY_MICROS), count);
+    }
+
+    void addShardLatencies(ShardLatencies latencies) {
+        shardLatencies.add(latencies);
+    }
+
+    void recordRequest(
+            boolean isWrite, List<Integer> shards, long scheduledMicros, long finishedMicros, boolean isFailed) {
+        for (ShardLatencies latencies : shardLatencies) {
+            latencies.recordRequest(isWrite, shards, scheduledMicros, finishedMicros, isFailed);
+        }
     }
 
     synchronized void closeInterval(long maxStalenessMs) {

@@ -135,6 +135,7 @@ final class ReadOperation {
         } else {
             traffic.statistics().addCount(reply.getStatus() == 0 ? Metric.READS_FAILED : Metric.READS_REFUSED, 1);
         }
+        traffic.statistics().recordRequest(false, shards, scheduledMicros, exchange.receivedMicros(), problem != null);
         onFinished.run();
     }
 

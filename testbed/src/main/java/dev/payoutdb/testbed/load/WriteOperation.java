@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.load;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
 import dev.payoutdb.testbed.history.ApiModel.Problem;
 import dev.payoutdb.testbed.history.ApiModel.Request;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Submits one payout or one batch, and retries under the same keys, on alternating routers, until a deadline. */
 final class WriteOperation {
@@ -29,6 +31,7 @@ final class WriteOperation {
     private final History history;
     private final Session session;
     private final boolean batch;
+    private final @Nullable String payRunId;
     private final Listener listener;
     private final long deadlineMicros;
     private final int routerOffset;
@@ -43,20 +46,31 @@ final class WriteOperation {
         void onFinished(int failedCount);
     }
 
-    WriteOperation(Traffic traffic, Session session, int[] indexes, boolean batch, Listener listener) {
+    private record PayRunRow(@JsonUnwrapped Request request, String payRunId) {}
+
+    WriteOperation(
+            Traffic traffic,
+            Session session,
+            int[] indexes,
+            boolean batch,
+            @Nullable String payRunId,
+            Listener listener) {
         this.traffic = traffic;
         this.history = traffic.history();
         this.session = session;
         this.remaining = indexes;
         this.batch = batch;
+        this.payRunId = payRunId;
         this.listener = listener;
         this.deadlineMicros = history.getTimeMicros() + RETRY_TIMEOUT_MICROS;
         this.routerOffset = traffic.pickRouterOffset();
     }
 
     void sendAttempt() {
-        List<Request> requests =
-                Arrays.stream(remaining).mapToObj(history::getRequest).toList();
+        List<Object> requests = Arrays.stream(remaining)
+                .mapToObj(history::getRequest)
+                .<Object>map(request -> payRunId == null ? request : new PayRunRow(request, payRunId))
+                .toList();
         long sentMicros = history.getTimeMicros();
         for (int index : remaining) {
             history.recordAttempt(index, sentMicros);

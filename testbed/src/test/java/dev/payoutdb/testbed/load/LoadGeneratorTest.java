@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -24,12 +25,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +149,87 @@ class LoadGeneratorTest {
                     .isTrue();
             assertThat(summary.getCount(Metric.PAYOUTS_ACKNOWLEDGED))
                     .isEqualTo(summary.getCount(Metric.PAYOUTS_OFFERED));
+        }
+    }
+
+    @Test
+    void sendsEachPayRunRequestWithOneRunId() throws IOException {
+        List<List<String>> runIdsByRequest = new CopyOnWriteArrayList<>();
+        URI router = startRouter(exchange -> {
+            JsonNode batch = ApiModel.JSON.readTree(exchange.getRequestBody());
+            runIdsByRequest.add(batch.findValuesAsText("pay_run_id"));
+            sendReply(
+                    exchange,
+                    200,
+                    new Results(ApiModel.JSON.treeToValue(batch, Batch.class).payouts().stream()
+                            .map(request -> new Result(createReplay(request), null))
+                            .toList()));
+        });
+        try (LoadGenerator generator = createGenerator(router)) {
+            Load load = generator.start(LoadProfile.builder()
+                    .payoutsPerSecond(1000)
+                    .payRunFraction(1)
+                    .conflictRatio(0)
+                    .duration(Duration.ofSeconds(1))
+                    .build());
+            generator.sleepUntil(load.getStartMicros() + 1_500_000);
+            long acknowledgedCount = load.stop().summarize().getCount(Metric.PAYOUTS_ACKNOWLEDGED);
+
+            assertThat(runIdsByRequest)
+                    .isNotEmpty()
+                    .allMatch(runIds -> Set.copyOf(runIds).size() == 1);
+            assertThat(runIdsByRequest.stream().mapToLong(List::size).sum()).isEqualTo(acknowledgedCount);
+        }
+    }
+
+    @Test
+    void drawsPayRunsWithASmallMedianAndAFewHugeRuns() {
+        PayRunSequence sequence = new PayRunSequence(new SplittableRandom(1));
+        List<PayRunSequence.Part> parts =
+                Stream.generate(sequence::drawPart).limit(100_000).toList();
+        List<Integer> sizes = parts.stream()
+                .collect(Collectors.toMap(PayRunSequence.Part::payRunId, PayRunSequence.Part::rowCount, Integer::sum))
+                .values()
+                .stream()
+                .sorted()
+                .toList();
+
+        assertThat(parts).allMatch(part -> part.rowCount() >= 1 && part.rowCount() <= PayRunSequence.MAX_REQUEST_ROWS);
+        assertThat(sizes.get(sizes.size() / 2)).isEqualTo(5);
+        assertThat(sizes.getLast()).isGreaterThan(30_000);
+    }
+
+    @Test
+    void countsRefusedReadsByTheirShard() throws IOException {
+        ShardMap shardMap = new ShardMap(3);
+        URI router = startRouter(exchange -> {
+            String accountId = exchange.getRequestURI().getPath().substring("/v1/accounts/".length());
+            exchange.getResponseHeaders().add("Served-By", "node-0-0");
+            Problem problem = shardMap.getAccountShard(accountId) == 0
+                    ? new Problem(503, "shard_unavailable", null)
+                    : new Problem(404, "not_found", null);
+            sendReply(exchange, problem.status(), problem);
+        });
+        try (LoadGenerator generator = createGenerator(router)) {
+            Load load = generator.start(LoadProfile.builder()
+                    .readsPerSecond(200)
+                    .duration(Duration.ofSeconds(1))
+                    .build());
+            ShardLatencies latencies = load.recordShardLatencies(Set.of(0));
+            ShardLatencies ended = load.recordShardLatencies(Set.of(0));
+            ended.endInterval(load.getStartMicros() - 1);
+            generator.sleepUntil(load.getStartMicros() + 1_500_000);
+            load.stop();
+
+            assertThat(latencies.getFailedReadCount())
+                    .isPositive()
+                    .isEqualTo(latencies
+                            .getLatency(ShardLatencies.Group.AFFECTED_READ)
+                            .count());
+            assertThat(latencies.getLatency(ShardLatencies.Group.OTHER_READ).count())
+                    .isPositive();
+            assertThat(latencies.getFailedWriteCount()).isZero();
+            assertThat(ended.getFailedReadCount()).isZero();
         }
     }
 
