@@ -40,6 +40,7 @@ import java.util.function.Consumer;
  * <pre>
  * 'R' shard position epoch incarnation sequence history -> ReceiptPage with the receipts of one batch
  * 'S' shard position epoch incarnation sequence history -> the same without bodies, so that no read has to encode
+ * 'D' shard position epoch incarnation sequence history -> their {@link ReceiptDigest}, unless the batch has no receipt
  * 'P' shard incarnation sequence                -> the key of the 'S' row
  * 'F' incarnation                               -> FinalPullList
  * 'V'                                           -> the format version, one byte
@@ -51,6 +52,7 @@ import java.util.function.Consumer;
 final class ReceiptStore {
     private static final byte RECEIPTS = 'R';
     private static final byte SUMMARIES = 'S';
+    private static final byte DIGESTS = 'D';
     private static final byte PULL_INDEX = 'P';
     private static final byte FINAL_LIST = 'F';
     private static final byte VERSION = 'V';
@@ -59,6 +61,7 @@ final class ReceiptStore {
     private static final int PULL_ID_OFFSET = SHARD_PREFIX_BYTES + 2 * Long.BYTES;
     private static final int HISTORY_ID_OFFSET = PULL_ID_OFFSET + 2 * Long.BYTES;
     private static final int SCAN_ROW_COUNT = 16;
+    private static final int DIGEST_SCAN_ROW_COUNT = 4_096;
     private static final int TRIM_ROW_COUNT = 64;
     /** A shard is trimmed each time that its position advances by this fraction of the retention. */
     private static final int TRIMS_PER_RETENTION = 16;
@@ -123,11 +126,14 @@ final class ReceiptStore {
                 incarnation,
                 pull.getSequence(),
                 historyIds[pull.shard()]);
-        byte[] summaryKey = createSummaryKey(key);
+        byte[] summaryKey = replaceKind(key, SUMMARIES);
         byte[] indexKey = createKey(PULL_INDEX, pull.shard(), incarnation, pull.getSequence());
         rows.write(List.of(
                 new Mutation(key, encodeReceipts(receipts)),
                 new Mutation(summaryKey, encodeReceipts(summaries)),
+                new Mutation(
+                        replaceKind(key, DIGESTS),
+                        receipts.isEmpty() ? null : Longs.toByteArray(ReceiptDigest.computeOfReceipts(summaries))),
                 new Mutation(indexKey, summaryKey)));
 
         long retention = environment.getSetting(Setting.RECEIPT_RETENTION_POSITIONS);
@@ -174,7 +180,8 @@ final class ReceiptStore {
     }
 
     private void fillPage(int shard, History history, ReceiptRead read, long pageBytes, ReceiptPage.Builder page) {
-        byte kind = read.getIncludeBodies() ? RECEIPTS : SUMMARIES;
+        byte receiptKind = read.getIncludeBodies() ? RECEIPTS : SUMMARIES;
+        byte kind = read.getDigestsOnly() ? DIGESTS : receiptKind;
         // The cursor omits the shard prefix, so that no cursor can reach another shard's rows.
         byte[] startKey = read.getCursor().isEmpty()
                 ? createKey(kind, shard, read.getStoredAfterPosition() + 1)
@@ -200,22 +207,19 @@ final class ReceiptStore {
     }
 
     private static void addDigest(Row row, ReceiptPage.Builder page) {
-        List<Receipt> receipts = parseReceipts(row.value());
-        if (!receipts.isEmpty()) {
-            ReceiptDigest digest = new ReceiptDigest();
-            receipts.forEach(digest::addReceipt);
-            page.addBatchDigests(BatchDigest.newBuilder()
-                    .setBatchPosition(ByteBuffer.wrap(row.key()).getLong(SHARD_PREFIX_BYTES))
-                    .setDigest(digest.computeValue()));
-        }
+
+        page.addBatchDigests(BatchDigest.newBuilder()
+                .setBatchPosition(ByteBuffer.wrap(row.key()).getLong(SHARD_PREFIX_BYTES))
+                .setDigest(Longs.fromByteArray(row.value())));
     }
 
     /** Visits rows until {@code isFull}, and returns the cursor of the next row, which is empty after the last. */
     private ByteString visitRows(
             History history, byte[] startKey, byte[] endKey, BooleanSupplier isFull, Consumer<Row> visitor) {
         byte[] nextKey = startKey;
+        int scanRowCount = startKey[0] == DIGESTS ? DIGEST_SCAN_ROW_COUNT : SCAN_ROW_COUNT;
         while (true) {
-            List<Row> scannedRows = rows.scan(nextKey, endKey, SCAN_ROW_COUNT);
+            List<Row> scannedRows = rows.scan(nextKey, endKey, scanRowCount);
             for (Row row : scannedRows) {
                 if (isFull.getAsBoolean()) {
                     return ByteString.copyFrom(row.key()).substring(SHARD_PREFIX_BYTES);
@@ -224,7 +228,7 @@ final class ReceiptStore {
                     visitor.accept(row);
                 }
             }
-            if (scannedRows.size() < SCAN_ROW_COUNT) {
+            if (scannedRows.size() < scanRowCount) {
                 return ByteString.EMPTY;
             }
             nextKey = createSuccessorKey(scannedRows.getLast().key());
@@ -250,7 +254,8 @@ final class ReceiptStore {
             for (Row row : expiredRows) {
                 ByteBuffer pullId = ByteBuffer.wrap(row.key()).position(PULL_ID_OFFSET);
                 deletions.add(new Mutation(row.key(), null));
-                deletions.add(new Mutation(createSummaryKey(row.key()), null));
+                deletions.add(new Mutation(replaceKind(row.key(), SUMMARIES), null));
+                deletions.add(new Mutation(replaceKind(row.key(), DIGESTS), null));
                 deletions.add(new Mutation(createKey(PULL_INDEX, shard, pullId.getLong(), pullId.getLong()), null));
             }
             rows.write(deletions);
@@ -290,9 +295,9 @@ final class ReceiptStore {
         return ReceiptPage.newBuilder().addAllReceipts(receipts).build().toByteArray();
     }
 
-    private static byte[] createSummaryKey(byte[] receiptsKey) {
+    private static byte[] replaceKind(byte[] receiptsKey, byte kind) {
         byte[] key = receiptsKey.clone();
-        key[0] = SUMMARIES;
+        key[0] = kind;
         return key;
     }
 

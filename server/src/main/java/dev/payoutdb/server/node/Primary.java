@@ -214,11 +214,11 @@ final class Primary implements NodeRole, WitnessRetention {
 
     /**
      * Returns whether followers must wait. Sending them the gap would slow its reconciliation, and until that ends, the
-     * gap would only stop their reads.
+     * gap would only stop their reads. They learn of this primary when it becomes active, so the timeout restarts then.
      */
     boolean holdsFetches() {
-        return !recovery.hasReached(Phase.FINISHED)
-                && context.getMonotonicMs() - recovery.getSealedAtMs() < Recovery.FETCH_HOLD_MS;
+        long startMs = isActive() ? recovery.getStartTimeMs(Phase.FENCING) : recovery.getSealedAtMs();
+        return !recovery.hasReached(Phase.FINISHED) && context.getMonotonicMs() - startMs < Recovery.FETCH_HOLD_MS;
     }
 
     CommitTimes getCommitTimes() {

@@ -130,8 +130,8 @@ class ReceiptReadTest {
     void deletesReceiptsBeyondTheRetention() {
         sendBatches(1, 100, 50, 100);
         assertThat(readStore(0, 0)).hasSize(11).startsWith("e1-p4000").endsWith("e1-p5000");
-        // Three rows for each batch, and the format version.
-        assertThat(fixture.rows.getRowCount()).isEqualTo(3 * 11 + 1);
+        // Four rows for each batch, and the format version.
+        assertThat(fixture.rows.getRowCount()).isEqualTo(4 * 11 + 1);
     }
 
     @Test

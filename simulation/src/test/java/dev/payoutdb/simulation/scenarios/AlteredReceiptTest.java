@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.scenarios;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
@@ -10,6 +11,7 @@ import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
+import dev.payoutdb.server.protocol.ReceiptDigest;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -71,7 +73,7 @@ class AlteredReceiptTest extends Scenario {
         awaitReceipts(List.of(newKey));
     }
 
-    /** Rewrites the gateway's rows that hold receipts without bodies. */
+    /** Rewrites the gateway's receipts without bodies, and their digests, as if the bank had returned the altered receipt. */
     private void alterStoredReceipt(String key, Alteration alteration) {
         KeyValueStore store = getMachine("gateway-central").getStore();
         for (KeyValueStore.Row row : store.scan(new byte[] {'S'}, new byte[] {'T'}, 100)) {
@@ -81,9 +83,17 @@ class AlteredReceiptTest extends Scenario {
                 page.addAllReceipts(
                         receipt.getIdempotencyKey().equals(key) ? alterReceipt(receipt, alteration) : List.of(receipt));
             }
-            store.write(
-                    List.of(new KeyValueStore.Mutation(row.key(), page.build().toByteArray())));
+            byte[] digestKey = row.key().clone();
+            digestKey[0] = 'D';
+            assertThat(store.get(digestKey)).isEqualTo(encodeDigest(Protos.parse(ReceiptPage.parser(), row.value())));
+            store.write(List.of(
+                    new KeyValueStore.Mutation(row.key(), page.build().toByteArray()),
+                    new KeyValueStore.Mutation(digestKey, encodeDigest(page.build()))));
         }
+    }
+
+    private static byte[] encodeDigest(ReceiptPage page) {
+        return Longs.toByteArray(ReceiptDigest.computeOfReceipts(page.getReceiptsList()));
     }
 
     private List<Receipt> alterReceipt(Receipt receipt, Alteration alteration) {

@@ -66,7 +66,7 @@ final class SettledBatches implements StateListener {
         } else {
             batchesByPosition.put(
                     outcome.getBatchPosition(),
-                    new SettledBatch(batch.getGateway(), prepareDigest(outcome.getReceiptsList())));
+                    new SettledBatch(batch.getGateway().intern(), prepareDigest(outcome.getReceiptsList())));
         }
     }
 

@@ -80,7 +80,7 @@ public final class Recovery {
     /** QUERYING_PROVIDER: the least timeout of one lookup. */
     public static final long PROVIDER_TIMEOUT_MS = 15_000;
 
-    /** Until FINISHED, but at most this long after the seal, followers get no records. */
+    /** Until FINISHED, but at most this long after the seal and again after CONFIGURING, followers get no records. */
     public static final long FETCH_HOLD_MS = 2_000;
 
     /** After CONFIGURING: how long a seal's assumption waits for every follower, whose disk may disprove it. */

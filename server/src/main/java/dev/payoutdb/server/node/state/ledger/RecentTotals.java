@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * the log, so that an epoch start sums its gap without reading the gap's rows. They are in memory only.
  */
 public final class RecentTotals {
-    public static final int BUCKET_POSITIONS = 128;
+    public static final int BUCKET_POSITIONS = 256;
 
-    /** Covers about a million payouts, in 2 MiB. */
-    public static final int BUCKET_COUNT = 1 << 14;
+    /** Covers about four million payouts, in 4 MiB. */
+    public static final int BUCKET_COUNT = 1 << 15;
 
     /** Covers the positions {@code (number * BUCKET_POSITIONS, (number + 1) * BUCKET_POSITIONS]}. */
     private record Bucket(long number, TotalSet totals) {}
