@@ -197,15 +197,16 @@ final class BatchWrite {
         }
         switch (result.getOutcome()) {
             case CREATED, REPLAYED -> {
-                showPayout(write, result, nodeName);
+                EncodedPayout row = showPayout(write, result, nodeName);
+
                 // The primary answers this router's own resend with a replay too.
                 boolean replayed = result.getOutcome() == WriteResult.Outcome.REPLAYED
-                        && result.getPayout().getEvidence().getSubmissionId() != write.submissionId;
-                finishWrite(write, new Result.Success<>(new WrittenPayout(result.getPayout(), replayed)));
+                        && row.getSubmissionId() != write.submissionId;
+                finishWrite(write, new Result.Success<>(new WrittenPayout(row, replayed)));
             }
             case CONFLICT -> {
-                showPayout(write, result, nodeName);
-                finishWrite(write, new Result.Failure<>(createConflict(write.request, result.getPayout())));
+                StoredPayout existing = showPayout(write, result, nodeName).toMessage();
+                finishWrite(write, new Result.Failure<>(createConflict(write.request, existing)));
             }
             case STALE_CLAIM -> {
                 if (result.getCheckDeferred()) {
@@ -256,14 +257,15 @@ final class BatchWrite {
         }
     }
 
-    private void showPayout(PendingWrite write, WriteResult result, String nodeName) {
-        StoredPayout payout = result.getPayout();
+    private EncodedPayout showPayout(PendingWrite write, WriteResult result, String nodeName) {
+        EncodedPayout payout = EncodedPayout.decode(result.getPayout());
         replyToken = replyToken.advance(
                 write.accountShard,
                 new Epoch(payout.getVersionEpoch(), result.getVersionEpochId()),
                 payout.getVersion(),
                 result.getOriginFingerprint());
         servedBy = nodeName;
+        return payout;
     }
 
     /** Without a claim, only a read shows whether another account's payout has the key, which makes the write a conflict. */
@@ -281,12 +283,12 @@ final class BatchWrite {
                 result -> finishWrite(
                         write,
                         switch (result) {
-                            case Result.Success<StoredPayout>(StoredPayout payout) ->
+                            case Result.Success<EncodedPayout>(EncodedPayout payout) ->
                                 new Result.Failure<>(
-                                        payout.getEvidence().getAccountId().equals(write.request.getAccountId())
+                                        payout.getAccountId().equals(write.request.getAccountId())
                                                 ? rejection
                                                 : createConflict("account_id"));
-                            case Result.Failure<StoredPayout>(RouterError error) ->
+                            case Result.Failure<EncodedPayout>(RouterError error) ->
                                 new Result.Failure<>(error.code() == ErrorCode.NOT_FOUND ? rejection : error);
                         }));
     }

@@ -4,13 +4,13 @@ import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ final class ClientRead {
         return new BatchResponse<>(results, replyToken, servedBy);
     }
 
-    void readPayout(String key, @Nullable String accountId, Consumer<Result<StoredPayout>> callback) {
+    void readPayout(String key, @Nullable String accountId, Consumer<Result<EncodedPayout>> callback) {
         if (accountId != null) {
             readPayoutOfAccount(key, accountId, ShardRead.UNLIMITED, callback);
             return;
@@ -65,37 +65,38 @@ final class ClientRead {
     }
 
     /** A hint may be wrong. So an absence on its shard proves nothing, and the retry of a failed read does without it. */
-    private void readPayoutAtHint(String key, int shard, Consumer<Result<StoredPayout>> callback) {
-        Consumer<Result<StoredPayout>> onFailure = failure -> {
+    private void readPayoutAtHint(String key, int shard, Consumer<Result<EncodedPayout>> callback) {
+        Consumer<Result<EncodedPayout>> onFailure = failure -> {
             hints.removeShard(key);
             callback.accept(failure);
         };
-        dispatcher.submit(createRead(shard, ReadQuery.Kind.PAYOUT, key, "", onFailure, result -> {
+        dispatcher.submit(createRead(shard, ReadQuery.Kind.PAYOUT, key, "", onFailure, (result, rows) -> {
             if (result.getStatus() == ReadResult.Status.FOUND) {
-                callback.accept(new Result.Success<>(result.getPayouts(0)));
+                callback.accept(new Result.Success<>(rows.getFirst()));
             } else {
                 readPayoutThroughClaim(key, callback);
             }
         }));
     }
 
-    private void readPayoutThroughClaim(String key, Consumer<Result<StoredPayout>> callback) {
+    private void readPayoutThroughClaim(String key, Consumer<Result<EncodedPayout>> callback) {
         // Without the account, a caller cannot tell whether its token covers the claim's shard or the payout's.
         long absenceMaxStalenessMs =
                 options.hasToken() ? 0 : options.maxStalenessMs().orElse(0);
-        ShardRead read = createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, result -> {
-            if (result.getStatus() == ReadResult.Status.FOUND) {
-                hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
-                readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
-            } else if (result.getMayBeLost() || hasUnknownEntry()) {
-                checkWholeToken(
-                        result.getMayBeLost(),
-                        error -> callback.accept(error.<Result<StoredPayout>>map(Result.Failure::new)
-                                .orElseGet(() -> createNotFound("No payout has this idempotency key."))));
-            } else {
-                callback.accept(createNotFound("No payout has this idempotency key."));
-            }
-        });
+        ShardRead read =
+                createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, (result, _) -> {
+                    if (result.getStatus() == ReadResult.Status.FOUND) {
+                        hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
+                        readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
+                    } else if (result.getMayBeLost() || hasUnknownEntry()) {
+                        checkWholeToken(
+                                result.getMayBeLost(),
+                                error -> callback.accept(error.<Result<EncodedPayout>>map(Result.Failure::new)
+                                        .orElseGet(() -> createNotFound("No payout has this idempotency key."))));
+                    } else {
+                        callback.accept(createNotFound("No payout has this idempotency key."));
+                    }
+                });
         read.absenceMaxStalenessMs = absenceMaxStalenessMs;
         dispatcher.submit(read);
     }
@@ -145,14 +146,14 @@ final class ClientRead {
                 "",
                 "",
                 onResult,
-                result -> onResult.accept(new Result.Success<>(result)));
+                (result, _) -> onResult.accept(new Result.Success<>(result)));
         // A follower that has not heard of the loss still has the lost records.
         read.maxStalenessMs = 0;
         dispatcher.submit(read);
     }
 
     private void readPayoutOfAccount(
-            String key, String accountId, long absenceMaxStalenessMs, Consumer<Result<StoredPayout>> callback) {
+            String key, String accountId, long absenceMaxStalenessMs, Consumer<Result<EncodedPayout>> callback) {
         int shard = shardMap.getAccountShard(accountId);
         ShardRead read = createRead(
                 shard,
@@ -160,9 +161,9 @@ final class ClientRead {
                 key,
                 accountId,
                 callback,
-                result -> callback.accept(
+                (result, rows) -> callback.accept(
                         result.getStatus() == ReadResult.Status.FOUND
-                                ? new Result.Success<>(result.getPayouts(0))
+                                ? new Result.Success<>(rows.getFirst())
                                 : createNotFound("No payout has this idempotency key.")));
         read.absenceMaxStalenessMs = absenceMaxStalenessMs;
         dispatcher.submit(read);
@@ -175,7 +176,7 @@ final class ClientRead {
                 "",
                 accountId,
                 callback,
-                result -> callback.accept(
+                (result, _) -> callback.accept(
                         result.getStatus() == ReadResult.Status.FOUND
                                 ? new Result.Success<>(result.getAccount())
                                 : createNotFound("No account has this ID."))));
@@ -186,28 +187,29 @@ final class ClientRead {
             String accountId,
             String cursor,
             int limit,
-            List<StoredPayout> page,
+            List<EncodedPayout> page,
             Consumer<Result<PayoutPage>> callback) {
         int shard = shardMap.getAccountShard(accountId);
-        ShardRead read = createRead(shard, ReadQuery.Kind.ACCOUNT_PAYOUTS, cursor, accountId, callback, result -> {
-            if (result.getStatus() != ReadResult.Status.FOUND) {
-                callback.accept(
-                        cursor.isEmpty()
-                                ? createNotFound("No account has this ID.")
-                                : new Result.Failure<>(RouterError.create(
-                                        ErrorCode.INVALID_REQUEST,
-                                        "cursor names no payout of this account.",
-                                        "cursor")));
-                return;
-            }
-            page.addAll(result.getPayoutsList());
-            String nextKey = page.getLast().getPreviousKey();
-            if (nextKey.isEmpty() || page.size() >= limit) {
-                callback.accept(new Result.Success<>(new PayoutPage(page, nextKey.isEmpty() ? null : nextKey)));
-            } else {
-                listPayouts(accountId, nextKey, limit, page, callback);
-            }
-        });
+        ShardRead read =
+                createRead(shard, ReadQuery.Kind.ACCOUNT_PAYOUTS, cursor, accountId, callback, (result, rows) -> {
+                    if (result.getStatus() != ReadResult.Status.FOUND) {
+                        callback.accept(
+                                cursor.isEmpty()
+                                        ? createNotFound("No account has this ID.")
+                                        : new Result.Failure<>(RouterError.create(
+                                                ErrorCode.INVALID_REQUEST,
+                                                "cursor names no payout of this account.",
+                                                "cursor")));
+                        return;
+                    }
+                    page.addAll(rows);
+                    String nextKey = page.getLast().getPreviousKey();
+                    if (nextKey.isEmpty() || page.size() >= limit) {
+                        callback.accept(new Result.Success<>(new PayoutPage(page, nextKey.isEmpty() ? null : nextKey)));
+                    } else {
+                        listPayouts(accountId, nextKey, limit, page, callback);
+                    }
+                });
         read.limit = limit - page.size();
         if (!page.isEmpty()) {
             // The rest of a page must not be older than its beginning.
@@ -225,15 +227,16 @@ final class ClientRead {
             String key,
             String accountId,
             Consumer<Result<T>> errorCallback,
-            Consumer<ReadResult> answerCallback) {
+            BiConsumer<ReadResult, List<EncodedPayout>> answerCallback) {
         ShardRead read = new ShardRead(shard, kind, key, accountId, arrivalNanos, new ShardRead.Listener() {
             @Override
             public void onAnswer(ReadResult result, String nodeName) {
                 servedBy = nodeName;
+                List<EncodedPayout> rows = decodeRows(result);
                 if (kind != ReadQuery.Kind.CLAIM) {
-                    advanceToken(shard, result);
+                    advanceToken(shard, result, rows);
                 }
-                answerCallback.accept(result);
+                answerCallback.accept(result, rows);
             }
 
             @Override
@@ -250,13 +253,22 @@ final class ClientRead {
         return read;
     }
 
+    private static List<EncodedPayout> decodeRows(ReadResult result) {
+        return switch (result.getPayoutsCount()) {
+            case 0 -> List.of();
+            case 1 -> List.of(EncodedPayout.decode(result.getPayouts(0)));
+            default ->
+                result.getPayoutsList().stream().map(EncodedPayout::decode).toList();
+        };
+    }
+
     /** Advances to the version of what is shown, and not to the node's position, which only that node might have. */
-    private void advanceToken(int shard, ReadResult result) {
+    private void advanceToken(int shard, ReadResult result, List<EncodedPayout> rows) {
         long epoch = result.getAccount().getVersionEpoch();
         long version = result.getAccount().getVersion();
-        for (int index = 0; index < result.getPayoutsCount(); index++) {
-            epoch = Math.max(epoch, result.getPayouts(index).getVersionEpoch());
-            version = Math.max(version, result.getPayouts(index).getVersion());
+        for (EncodedPayout row : rows) {
+            epoch = Math.max(epoch, row.getVersionEpoch());
+            version = Math.max(version, row.getVersion());
         }
         replyToken = replyToken.advance(
                 shard, new Epoch(epoch, result.getVersionEpochId()), version, result.getOriginFingerprint());

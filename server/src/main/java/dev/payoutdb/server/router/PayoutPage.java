@@ -8,5 +8,8 @@ import org.jspecify.annotations.Nullable;
  * An account's payouts, newest first. {@code nextCursor} is the key that begins the next page, if there is one.
  *
  */
-public record PayoutPage(
-        List<StoredPayout> payouts, @Nullable String nextCursor) {}
+public record PayoutPage(List<EncodedPayout> rows, @Nullable String nextCursor) {
+    public List<StoredPayout> payouts() {
+        return rows.stream().map(EncodedPayout::toMessage).toList();
+    }
+}

@@ -123,7 +123,7 @@ final class ReadCache {
     }
 
     private static String getPayoutAccountId(ReadResult result) {
-        return result.getPayouts(0).getEvidence().getAccountId();
+        return EncodedPayout.decode(result.getPayouts(0)).getAccountId();
     }
 
     private static String getIdentifier(ShardRead read) {

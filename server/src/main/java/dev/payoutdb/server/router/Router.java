@@ -10,7 +10,6 @@ import dev.payoutdb.core.proto.CoordinatorReply;
 import dev.payoutdb.core.proto.DeclareSite;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
-import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     public static final int MAX_BATCH_SIZE = 10_000;
 
-    private static final Result<StoredPayout> NO_HEAP = new Result.Failure<>(new RouterError(
+    private static final Result<EncodedPayout> NO_HEAP = new Result.Failure<>(new RouterError(
             ErrorCode.OVERLOADED,
             "The router has no buffer space for this payout now. Retry later.",
             false,
@@ -130,8 +129,8 @@ public final class Router {
         ShardMap shardMap = environment.getTopology().getShardMap();
         for (Result<WrittenPayout> result : response.results()) {
             if (result instanceof Result.Success<WrittenPayout>(WrittenPayout written)) {
-                PayoutEvidence evidence = written.payout().getEvidence();
-                hints.putShard(evidence.getIdempotencyKey(), shardMap.getAccountShard(evidence.getAccountId()));
+                EncodedPayout row = written.row();
+                hints.putShard(row.getIdempotencyKey(), shardMap.getAccountShard(row.getAccountId()));
             }
         }
     }
@@ -150,6 +149,20 @@ public final class Router {
             @Nullable String accountId,
             ReadOptions options,
             Consumer<Response<StoredPayout>> callback) {
+        readEncodedPayout(
+                idempotencyKey,
+                accountId,
+                options,
+                response -> callback.accept(new Response<>(
+                        response.result().mapValue(EncodedPayout::toMessage), response.token(), response.servedBy())));
+    }
+
+    /** As {@link #readPayout}, without parsing the row. */
+    public void readEncodedPayout(
+            String idempotencyKey,
+            @Nullable String accountId,
+            ReadOptions options,
+            Consumer<Response<EncodedPayout>> callback) {
         ClientRead read = createRead(options);
         read.readPayout(idempotencyKey, accountId, result -> callback.accept(read.createResponse(result)));
     }
@@ -157,22 +170,32 @@ public final class Router {
     /** Reads up to {@link #MAX_BATCH_SIZE} payouts. */
     public void readPayouts(
             List<String> idempotencyKeys, ReadOptions options, Consumer<BatchResponse<StoredPayout>> callback) {
-        readPayouts(idempotencyKeys, options, _ -> true, callback);
+        readEncodedPayouts(
+                idempotencyKeys,
+                options,
+                _ -> true,
+                response -> callback.accept(new BatchResponse<>(
+                        response.results().stream()
+                                .map(result -> result.mapValue(EncodedPayout::toMessage))
+                                .toList(),
+                        response.token(),
+                        response.servedBy())));
     }
 
-    /** As above, but a payout for which {@code reserveHeap} returns false is dropped at its arrival, and its read fails. */
-    public void readPayouts(
+    /** As above, without parsing the rows. A payout for which {@code reserveHeap} returns false is dropped at its arrival, and its read fails. */
+    public void readEncodedPayouts(
             List<String> idempotencyKeys,
             ReadOptions options,
-            Predicate<StoredPayout> reserveHeap,
-            Consumer<BatchResponse<StoredPayout>> callback) {
+            Predicate<EncodedPayout> reserveHeap,
+            Consumer<BatchResponse<EncodedPayout>> callback) {
         checkArgument(idempotencyKeys.size() <= MAX_BATCH_SIZE, "Too many idempotencyKeys: %s", idempotencyKeys.size());
         ClientRead read = createRead(options);
-        BiConsumer<String, Consumer<Result<StoredPayout>>> keyReader = (key, onResult) -> read.readPayout(
+        BiConsumer<String, Consumer<Result<EncodedPayout>>> keyReader = (key, onResult) -> read.readPayout(
                 key,
                 null,
                 result -> onResult.accept(
-                        result instanceof Result.Success<StoredPayout>(StoredPayout payout) && !reserveHeap.test(payout)
+                        result instanceof Result.Success<EncodedPayout>(EncodedPayout payout)
+                                        && !reserveHeap.test(payout)
                                 ? NO_HEAP
                                 : result));
         new BulkLookup<>(read, idempotencyKeys, keyReader, callback).startReads();
@@ -189,13 +212,8 @@ public final class Router {
     }
 
     private static Result<List<String>> selectKeys(Result<PayoutPage> result) {
-        return switch (result) {
-            case Result.Success<PayoutPage>(PayoutPage page) ->
-                new Result.Success<>(page.payouts().stream()
-                        .map(payout -> payout.getEvidence().getIdempotencyKey())
-                        .toList());
-            case Result.Failure<PayoutPage> failure -> new Result.Failure<>(failure.error());
-        };
+        return result.mapValue(page ->
+                page.rows().stream().map(EncodedPayout::getIdempotencyKey).toList());
     }
 
     public void readAccount(String accountId, ReadOptions options, Consumer<Response<StoredAccount>> callback) {

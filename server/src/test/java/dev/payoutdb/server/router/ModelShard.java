@@ -73,7 +73,7 @@ final class ModelShard {
         if (existing != null) {
             boolean same = existing.getBody().equals(write.getBody());
             return result.setOutcome(same ? WriteResult.Outcome.REPLAYED : WriteResult.Outcome.CONFLICT)
-                    .setPayout(existing)
+                    .setPayout(existing.toByteString())
                     .build();
         }
         StoredAccount account = primary.findAccount(request.getAccountId());
@@ -87,7 +87,9 @@ final class ModelShard {
                 .setState(PayoutState.PENDING)
                 .setCommitPosition(log.size() + 1L)
                 .setPreviousKey(account == null ? "" : account.getNewestKey()));
-        return result.setOutcome(WriteResult.Outcome.CREATED).setPayout(payout).build();
+        return result.setOutcome(WriteResult.Outcome.CREATED)
+                .setPayout(payout.toByteString())
+                .build();
     }
 
     void markPaid(String key) {

@@ -220,7 +220,7 @@ public final class ProtocolMonitor {
             case NODE_STATUS -> verifyCommitted(packet, envelope.getNodeStatus().getApplied());
             case WRITE_REPLY -> {
                 for (WriteResult result : envelope.getWriteReply().getResultsList()) {
-                    StoredPayout payout = result.getPayout();
+                    StoredPayout payout = Protos.parse(StoredPayout.parser(), result.getPayout());
                     verifyCommitted(packet, Protos.createPoint(payout.getVersionEpoch(), payout.getVersion()));
                 }
             }

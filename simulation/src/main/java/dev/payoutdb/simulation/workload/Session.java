@@ -192,8 +192,8 @@ public final class Session {
     private static void checkBatchOrder(List<Result<WrittenPayout>> results) {
         Map<String, StoredPayout> lastByAccount = new HashMap<>();
         for (Result<WrittenPayout> result : results) {
-            if (result instanceof Result.Success<WrittenPayout>(WrittenPayout(StoredPayout payout, boolean replayed))
-                    && !replayed) {
+            if (result instanceof Result.Success<WrittenPayout>(WrittenPayout written) && !written.replayed()) {
+                StoredPayout payout = written.payout();
                 StoredPayout earlier = lastByAccount.put(payout.getEvidence().getAccountId(), payout);
                 verify(
                         earlier == null

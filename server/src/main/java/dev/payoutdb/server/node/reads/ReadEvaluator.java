@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.reads;
 
 import dev.payoutdb.core.Epoch;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
@@ -181,7 +182,6 @@ final class ReadEvaluator {
                     .setOriginFingerprint(state.getOriginFingerprint())
                     .setCurrentEpoch(state.getApplied().getEpoch())
                     .setCurrentEpochId(state.getApplied().getEpochId())
-                    .setVersionEpochId(state.getEpochId(findHighestVersionEpoch(result)))
                     .setCurrentPosition(currentPosition);
         }
 
@@ -192,14 +192,6 @@ final class ReadEvaluator {
                 .setMayBeLost(query.getKind() == ReadQuery.Kind.CLAIM && state.hasLostRecords());
     }
 
-    private static long findHighestVersionEpoch(ReadResult.Builder found) {
-        long epoch = found.getAccount().getVersionEpoch();
-        for (int index = 0; index < found.getPayoutsCount(); index++) {
-            epoch = Math.max(epoch, found.getPayouts(index).getVersionEpoch());
-        }
-        return epoch;
-    }
-
     /**
      * Until a restore or a forced failover has read the bank's log, a surviving row may omit payments. Only the payouts that an
      * operator reviews meanwhile are shown.
@@ -208,7 +200,7 @@ final class ReadEvaluator {
         return switch (query.getKind()) {
             case ACCOUNT, ACCOUNT_PAYOUTS -> false;
             case PAYOUT -> {
-                StoredPayout payout = found.getPayouts(0);
+                StoredPayout payout = Protos.parse(StoredPayout.parser(), found.getPayouts(0));
                 yield payout.getState() == PayoutState.UNCERTAIN
                         || payout.getConflictOpen()
                         || PayoutRules.isKnownOnlyFromReceipt(payout);
@@ -230,7 +222,7 @@ final class ReadEvaluator {
             case ACCOUNT -> {
                 StoredAccount account = state.findAccount(query.getAccountId());
                 if (account != null) {
-                    result.setAccount(account);
+                    result.setAccount(account).setVersionEpochId(state.getEpochId(account.getVersionEpoch()));
                 }
                 return account != null;
             }
@@ -256,6 +248,7 @@ final class ReadEvaluator {
 
     private boolean findPayouts(String accountId, String firstKey, int limit, ReadResult.Builder result) {
         String key = firstKey;
+        long versionEpoch = 0;
         while (!key.isEmpty() && result.getPayoutsCount() < limit) {
             StoredPayout payout = state.findPayout(key);
             if (payout == null
@@ -263,9 +256,14 @@ final class ReadEvaluator {
                             || payout.getEvidence().getAccountId().equals(accountId))) {
                 break;
             }
-            result.addPayouts(payout);
+            result.addPayouts(payout.toByteString());
+            versionEpoch = Math.max(versionEpoch, payout.getVersionEpoch());
             key = payout.getPreviousKey();
         }
-        return result.getPayoutsCount() > 0;
+        if (result.getPayoutsCount() == 0) {
+            return false;
+        }
+        result.setVersionEpochId(state.getEpochId(versionEpoch));
+        return true;
     }
 }

@@ -162,7 +162,7 @@ public final class WriteHandler {
                 if (result.getOutcome() == Outcome.INVALID_REPLACEMENT) {
                     result.setApplied(state.getApplied());
                 }
-                result.setVersionEpochId(state.getEpochId(result.getPayout().getVersionEpoch()));
+
                 reply.addResults(result.setOriginFingerprint(state.getOriginFingerprint()));
             }
             completeRequest(
@@ -290,7 +290,7 @@ public final class WriteHandler {
                 "The payout of position=%s was applied with commitPosition=%s",
                 position,
                 payout.getCommitPosition());
-        return createResult(Outcome.CREATED).setPayout(payout).build();
+        return showPayout(Outcome.CREATED, payout);
     }
 
     /** Makes a delegated claim if it is for this epoch of this shard. Returns the claim's epoch, or 0 if there is no claim. */
@@ -341,8 +341,13 @@ public final class WriteHandler {
 
     private WriteResult compareWithExisting(String key, ByteString body) {
         StoredPayout existing = state.getPayout(key);
-        return createResult(isReplay(existing, body) ? Outcome.REPLAYED : Outcome.CONFLICT)
-                .setPayout(existing)
+        return showPayout(isReplay(existing, body) ? Outcome.REPLAYED : Outcome.CONFLICT, existing);
+    }
+
+    private WriteResult showPayout(Outcome outcome, StoredPayout payout) {
+        return createResult(outcome)
+                .setPayout(payout.toByteString())
+                .setVersionEpochId(state.getEpochId(payout.getVersionEpoch()))
                 .build();
     }
 

@@ -21,7 +21,11 @@ public final class BufferBudget {
 
     /** Returns how much more than {@link #BYTES_PER_ITEM} a payout needs, as a message and as JSON. */
     public static long estimateExcessBytes(StoredPayout payout) {
-        return Math.max(0, 2L * payout.getBody().size() - BYTES_PER_ITEM);
+        return estimateExcessBytes(payout.getBody().size());
+    }
+
+    static long estimateExcessBytes(int bodySize) {
+        return Math.max(0, 2L * bodySize - BYTES_PER_ITEM);
     }
 
     boolean tryReserve(long bytes) {

@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.server.router.EncodedPayout;
 import dev.payoutdb.server.router.api.http.JsonValues.Content;
 import dev.payoutdb.server.router.api.http.JsonValues.ItemWriter;
 import dev.payoutdb.server.security.Credential;
@@ -25,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,15 +226,20 @@ public final class Exchange {
 
     /** Reserves heap for what {@code payouts} need beyond {@link #reserveItems}, if they are much larger than usual. */
     public void reserveLargePayouts(Stream<StoredPayout> payouts) {
-        long bytes = payouts.mapToLong(BufferBudget::estimateExcessBytes).sum();
+        reserveLargeBodies(payouts.mapToInt(payout -> payout.getBody().size()));
+    }
+
+    /** As {@link #reserveLargePayouts}, for payouts whose bodies have {@code bodySizes}. */
+    public void reserveLargeBodies(IntStream bodySizes) {
+        long bytes = bodySizes.mapToLong(BufferBudget::estimateExcessBytes).sum();
         if (bytes > BufferBudget.UNBUDGETED_BYTES) {
             reserve(bytes);
         }
     }
 
     /** As {@link #reserveLargePayouts}, for one payout of a reply that is being collected. Returns false without room. */
-    public boolean tryReservePayout(StoredPayout payout) {
-        long bytes = BufferBudget.estimateExcessBytes(payout);
+    public boolean tryReservePayout(EncodedPayout payout) {
+        long bytes = BufferBudget.estimateExcessBytes(payout.getBodySize());
         return bytes == 0 || tryReserve(bytes);
     }
 

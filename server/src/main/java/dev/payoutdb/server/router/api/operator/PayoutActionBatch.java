@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.EncodedPayout;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.http.Exchange;
@@ -110,8 +111,8 @@ final class PayoutActionBatch {
         if (lookups.isEmpty()) {
             return Future.succeededFuture();
         }
-        Promise<BatchResponse<StoredPayout>> promise = Promise.promise();
-        router.readPayouts(
+        Promise<BatchResponse<EncodedPayout>> promise = Promise.promise();
+        router.readEncodedPayouts(
                 lookups.stream().map(task -> task.idempotencyKey).toList(),
                 ReadOptions.createForAction(exchange.getToken()),
                 exchange::tryReservePayout,
@@ -119,12 +120,12 @@ final class PayoutActionBatch {
         return promise.future().compose(response -> {
             exchange.setToken(response.token());
             for (int index = 0; index < lookups.size(); index++) {
-                Item<StoredPayout> found = Item.from(response.results().get(index));
+                Item<EncodedPayout> found = Item.from(response.results().get(index));
                 Task task = lookups.get(index);
                 if (found.problem() != null) {
-                    task.result = found;
+                    task.result = Item.fail(found.problem());
                 } else if (task.accountId == null) {
-                    task.accountId = found.getOrThrow().getEvidence().getAccountId();
+                    task.accountId = found.getOrThrow().getAccountId();
                 }
             }
             return Future.succeededFuture();

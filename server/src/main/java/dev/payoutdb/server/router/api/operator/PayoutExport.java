@@ -20,8 +20,8 @@ import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
 import dev.payoutdb.server.router.api.payouts.PayoutWriter;
 import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -175,13 +175,14 @@ final class PayoutExport {
     }
 
     private void appendJsonLine(JsonValues.Content fields) throws IOException {
-        StringWriter line = new StringWriter();
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
         try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(line)) {
             json.writeStartObject();
             fields.write(json);
             json.writeEndObject();
         }
-        lines.append(ControlCharacters.escape(line.toString())).append('\n');
+        lines.append(ControlCharacters.escape(line.toString(StandardCharsets.UTF_8)))
+                .append('\n');
     }
 
     private void writeJsonSummary(JsonGenerator json) throws IOException {

@@ -7,12 +7,12 @@ import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.StoredAccount;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.BatchResponse;
+import dev.payoutdb.server.router.EncodedPayout;
 import dev.payoutdb.server.router.PayoutPage;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Response;
@@ -128,9 +128,9 @@ public final class ClientEndpoints {
             PayoutValidator.validateAccountId("account_id", accountId);
         }
         ReadOptions options = createReadOptions(exchange);
-        Consumer<Response<StoredPayout>> callback =
-                createReadCallback(exchange, payout -> exchange.reply(200, json -> payoutWriter.write(json, payout)));
-        admitRead(exchange, 1, () -> router.readPayout(key, accountId, options, callback));
+        Consumer<Response<EncodedPayout>> callback = createReadCallback(
+                exchange, payout -> exchange.reply(200, json -> payoutWriter.writeEncoded(json, payout)));
+        admitRead(exchange, 1, () -> router.readEncodedPayout(key, accountId, options, callback));
     }
 
     private void admitRead(Exchange exchange, int rowCount, Exchange.Step read) {
@@ -143,10 +143,12 @@ public final class ClientEndpoints {
 
     public void lookUpPayouts(Exchange exchange) {
         ReadOptions options = createReadOptions(exchange);
-        Continuation<List<Item<StoredPayout>>> reply =
-                results -> Item.replyResults(exchange, results, payoutWriter::write);
-        BiConsumer<List<String>, Consumer<BatchResponse<StoredPayout>>> read = (keys, callback) -> admitRead(
-                exchange, keys.size(), () -> router.readPayouts(keys, options, exchange::tryReservePayout, callback));
+        Continuation<List<Item<EncodedPayout>>> reply =
+                results -> Item.replyResults(exchange, results, payoutWriter::writeEncoded);
+        BiConsumer<List<String>, Consumer<BatchResponse<EncodedPayout>>> read = (keys, callback) -> admitRead(
+                exchange,
+                keys.size(),
+                () -> router.readEncodedPayouts(keys, options, exchange::tryReservePayout, callback));
         Continuation<List<Item<String>>> lookUp = items -> callBatch(exchange, items, read, reply);
         BodyReader.read(
                 exchange,
@@ -248,7 +250,7 @@ public final class ClientEndpoints {
         AccountCursor cursor = AccountCursor.parse(Cursors.decode(listName, exchange.getQuery()));
         ReadOptions options = cursor.constrainRead(createReadOptions(exchange), topology.getClusterId(), shard);
         Consumer<Response<PayoutPage>> callback = createReadCallback(exchange, page -> {
-            exchange.reserveLargePayouts(page.payouts().stream());
+            exchange.reserveLargeBodies(page.rows().stream().mapToInt(EncodedPayout::getBodySize));
             String nextKey = page.nextCursor();
             String nextCursor = nextKey == null
                     ? null
@@ -260,8 +262,8 @@ public final class ClientEndpoints {
                                     .format());
             exchange.replyArray(
                     "data",
-                    page.payouts(),
-                    payoutWriter::write,
+                    page.rows(),
+                    payoutWriter::writeEncoded,
                     json -> json.writeStringField("next_cursor", nextCursor));
         });
         admitRead(

@@ -2,8 +2,6 @@ package dev.payoutdb.server.router.api.payouts;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
-import com.google.common.base.Strings;
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
@@ -11,15 +9,14 @@ import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
-import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutAction;
-import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.router.EncodedPayout;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import java.io.IOException;
@@ -55,9 +52,12 @@ public final class PayoutWriter {
     private static final SerializedString CREATED_AT = new SerializedString("created_at");
     private static final SerializedString UPDATED_AT = new SerializedString("updated_at");
     private static final SerializedString RECEIPT_ID = new SerializedString("receipt_id");
+    private static final SerializedString SUBMITTED_BY = new SerializedString("submitted_by");
+    private static final SerializedString PRIMARY = new SerializedString("primary");
     private static final SerializedString WAGE_STATUS = new SerializedString("wage_status");
     private static final SerializedString ALLOWED_ACTIONS = new SerializedString("allowed_actions");
 
+    private static final Map<PayoutState, SerializedString> STATE_LABELS = encodeLabels(PayoutState.class);
     private static final Map<WageStatus, SerializedString> WAGE_LABELS = encodeLabels(WageStatus.class);
     private static final Map<PayoutAction, SerializedString> ACTION_LABELS = encodeLabels(PayoutAction.class);
 
@@ -68,60 +68,76 @@ public final class PayoutWriter {
     }
 
     public void write(JsonGenerator json, StoredPayout payout) throws IOException {
+        writeEncoded(json, EncodedPayout.encode(payout));
+    }
+
+    public void writeEncoded(JsonGenerator json, EncodedPayout row) throws IOException {
         json.writeStartObject();
-        writeFields(json, payout);
+        writeEncodedFields(json, row);
         json.writeEndObject();
     }
 
     public void writeWritten(JsonGenerator json, WrittenPayout written) throws IOException {
         json.writeStartObject();
-        writeFields(json, written.payout());
+        writeEncodedFields(json, written.row());
         json.writeFieldName(REPLAYED);
         json.writeBoolean(written.replayed());
         json.writeEndObject();
     }
 
     public void writeFields(JsonGenerator json, StoredPayout payout) throws IOException {
-        PayoutEvidence evidence = payout.getEvidence();
-        int shard = shardMap.getAccountShard(evidence.getAccountId());
-        writeString(json, IDEMPOTENCY_KEY, evidence.getIdempotencyKey());
-        writeString(json, ACCOUNT_ID, evidence.getAccountId());
-        writeNumber(json, AMOUNT_MINOR, evidence.getAmountMinor());
-        writeString(json, CURRENCY, evidence.getCurrency());
-        writeBody(json, payout);
-        writeString(json, STATE, JsonValues.getLabel(payout.getState()));
-        writeNumber(json, VERSION, payout.getVersion());
-        writeString(json, RECEIPT_ID, Strings.emptyToNull(payout.getReceiptId()));
+        writeEncodedFields(json, EncodedPayout.encode(payout));
+    }
+
+    /** A field that {@code row} has an accessor for may be absent from its details. */
+    private void writeEncodedFields(JsonGenerator json, EncodedPayout row) throws IOException {
+        StoredPayout details = row.getDetails();
+        int shard = shardMap.getAccountShard(row.getAccountId());
+        writeString(json, IDEMPOTENCY_KEY, row.getIdempotencyKey());
+        writeString(json, ACCOUNT_ID, row.getAccountId());
+        writeNumber(json, AMOUNT_MINOR, row.getAmountMinor());
+        writeText(json, CURRENCY, row.getCurrency());
+        writeBody(json, row, details);
+        json.writeFieldName(STATE);
+        json.writeString(STATE_LABELS.get(details.getState()));
+        writeNumber(json, VERSION, row.getVersion());
+        if (row.getReceiptId().isEmpty()) {
+            writeString(json, RECEIPT_ID, null);
+        } else {
+            writeText(json, RECEIPT_ID, row.getReceiptId());
+        }
         json.writeFieldName(CREATED_AT);
-        JsonValues.writeTime(json, payout.getCreatedAtMs());
+        JsonValues.writeTime(json, row.getCreatedAtMs());
         json.writeFieldName(UPDATED_AT);
-        JsonValues.writeTime(json, payout.getUpdatedAtMs());
+        JsonValues.writeTime(json, row.getUpdatedAtMs());
         json.writeFieldName(COMMIT);
         json.writeStartObject();
         writeNumber(json, SHARD, shard);
-        writeNumber(json, EPOCH, payout.getCommitEpoch());
-        writeNumber(json, POSITION, payout.getCommitPosition());
+        writeNumber(json, EPOCH, row.getCommitEpoch());
+        writeNumber(json, POSITION, row.getCommitPosition());
         json.writeEndObject();
-        PayoutLifecycle lifecycle = PayoutLifecycle.from(payout);
+        PayoutLifecycle lifecycle = PayoutLifecycle.from(details);
         WageStatus wage = lifecycle.getWageStatus();
         json.writeFieldName(OWED);
         json.writeBoolean(wage.isOwed());
         json.writeFieldName(WAGE_STATUS);
         json.writeString(WAGE_LABELS.get(wage));
-        writeAllowedActions(json, payout, lifecycle);
-        writeStringIfPresent(json, "pay_run_id", evidence.getPayRunId());
-        writeStringIfPresent(json, "submitted_by", evidence.getSubmittedBy());
-        writeLocation(json, payout, shard);
-        writeResolution(json, payout);
-        writeBankResult(json, payout);
-        writeAttributionIfPresent(json, "cancellation", payout.getCancelledBy());
-        writeAttributionIfPresent(json, "write_off", payout.getWrittenOffBy());
-        if (CancellationGroup.isReported(payout)) {
+        writeAllowedActions(json, details, lifecycle);
+        writeStringIfPresent(json, "pay_run_id", row.getPayRunId());
+        if (!row.getSubmittedBy().isEmpty()) {
+            writeText(json, SUBMITTED_BY, row.getSubmittedBy());
+        }
+        writeLocation(json, details, shard);
+        writeResolution(json, details);
+        writeBankResult(json, details);
+        writeAttributionIfPresent(json, "cancellation", details.getCancelledBy());
+        writeAttributionIfPresent(json, "write_off", details.getWrittenOffBy());
+        if (CancellationGroup.isReported(details)) {
             json.writeStringField(
                     "cancellation_group",
                     CancellationGroup.classify(lifecycle).name().toLowerCase(Locale.ROOT));
         }
-        writeAttributionIfPresent(json, "conflict_settlement", payout.getConflictSettledBy());
+        writeAttributionIfPresent(json, "conflict_settlement", details.getConflictSettledBy());
     }
 
     private static <E extends Enum<E>> Map<E, SerializedString> encodeLabels(Class<E> type) {
@@ -154,8 +170,8 @@ public final class PayoutWriter {
         json.writeString(ACTION_LABELS.get(action));
     }
 
-    private static void writeBody(JsonGenerator json, StoredPayout payout) throws IOException {
-        if (payout.getBody().isEmpty()) {
+    private static void writeBody(JsonGenerator json, EncodedPayout row, StoredPayout payout) throws IOException {
+        if (row.getBodySize() == 0) {
             json.writeFieldName(DESTINATION);
             json.writeNull();
             if (!payout.getEvidence().getReplaces().isEmpty()) {
@@ -163,20 +179,20 @@ public final class PayoutWriter {
             }
             return;
         }
-        PayoutRequest request = Protos.parse(PayoutRequest.parser(), payout.getBody());
-        Destination destination = request.getDestination();
+        PayoutRequest request = row.parseOptionalFields();
         json.writeFieldName(DESTINATION);
         json.writeStartObject();
-        writeString(json, ROUTING_NUMBER, destination.getRoutingNumber());
-        writeString(json, ACCOUNT_NUMBER, maskAccountNumber(destination.getAccountNumber()));
-        writeString(json, HOLDER_NAME, destination.getHolderName());
+        writeText(json, ROUTING_NUMBER, row.getRoutingNumber());
+        writeString(json, ACCOUNT_NUMBER, maskAccountNumber(row.getAccountNumber()));
+        writeText(json, HOLDER_NAME, row.getHolderName());
         json.writeEndObject();
         PayoutJson.writeOptionalFields(json, request);
     }
 
     private static void writeLocation(JsonGenerator json, StoredPayout payout, int shard) throws IOException {
         if (payout.getGapStatus() == GapStatus.GAP_STATUS_UNSPECIFIED) {
-            writeString(json, LOCATION, "primary");
+            json.writeFieldName(LOCATION);
+            json.writeString(PRIMARY);
             json.writeFieldName(GAP);
             json.writeNull();
             return;
@@ -259,6 +275,12 @@ public final class PayoutWriter {
             throws IOException {
         json.writeFieldName(name);
         json.writeString(value);
+    }
+
+    private static void writeText(JsonGenerator json, SerializedString name, EncodedPayout.Text value)
+            throws IOException {
+        json.writeFieldName(name);
+        value.writeTo(json);
     }
 
     private static void writeNumber(JsonGenerator json, SerializedString name, long value) throws IOException {

@@ -121,7 +121,8 @@ public final class StubNodes implements Network {
                                 .setState(drawState())
                                 .setCount(1)
                                 .setAmountLow(drawPosition())));
-            case PAYOUT, ACCOUNT_PAYOUTS -> result.addPayouts(createPayout(createBody(query)));
+            case PAYOUT, ACCOUNT_PAYOUTS ->
+                result.addPayouts(createPayout(createBody(query)).build().toByteString());
             case TOKEN_ONLY, UNRECOGNIZED -> {}
         }
         return result.setCurrentEpoch(EPOCH).setCurrentPosition(END_POSITION).setStalenessUs(random.nextInt(100_000));
@@ -132,7 +133,7 @@ public final class StubNodes implements Network {
         for (PayoutWrite write : request.getWritesList()) {
             reply.addResults(WriteResult.newBuilder()
                     .setOutcome(random.nextInt(20) == 0 ? WriteResult.Outcome.REPLAYED : WriteResult.Outcome.CREATED)
-                    .setPayout(createPayout(write.getBody())));
+                    .setPayout(createPayout(write.getBody()).build().toByteString()));
         }
         return reply;
     }
