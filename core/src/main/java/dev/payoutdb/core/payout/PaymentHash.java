@@ -1,36 +1,78 @@
 package dev.payoutdb.core.payout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /**
  * The hash of what moves the money: key, account, amount, currency, bank numbers and {@code replaces}. A bank may
  * rewrite or omit the rest, such as the holder's name. The hash is stored, so its input must never change.
  */
 public final class PaymentHash {
-    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(" -./");
+    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(" -./").precomputed();
+
+    /** Holds the amount, and the tags and lengths of the fields outside the destination. */
+    private static final int MAX_OVERHEAD_BYTES = 48;
 
     private PaymentHash() {}
 
+    /** Hashes the serialized {@code PayoutRequest} that has only those fields. Building that message would take longer than the hash. */
     public static ByteString compute(PayoutRequest request) {
-        Destination destination = request.getDestination();
-        return RequestHash.compute(PayoutRequest.newBuilder()
-                .setIdempotencyKey(request.getIdempotencyKey())
-                .setAccountId(request.getAccountId())
-                .setAmountMinor(request.getAmountMinor())
-                .setCurrency(Ascii.toUpperCase(request.getCurrency()))
-                .setDestination(Destination.newBuilder()
-                        .setRoutingNumber(normalizeBankNumber(destination.getRoutingNumber()))
-                        .setAccountNumber(normalizeBankNumber(destination.getAccountNumber())))
-                .setReplaces(request.getReplaces())
-                .build()
-                .toByteString());
+        byte[] key = request.getIdempotencyKey().getBytes(UTF_8);
+        byte[] accountId = request.getAccountId().getBytes(UTF_8);
+        byte[] currency = Ascii.toUpperCase(request.getCurrency()).getBytes(UTF_8);
+        byte[] routingNumber =
+                normalizeBankNumber(request.getDestination().getRoutingNumber()).getBytes(UTF_8);
+        byte[] accountNumber =
+                normalizeBankNumber(request.getDestination().getAccountNumber()).getBytes(UTF_8);
+        byte[] replaces = request.getReplaces().getBytes(UTF_8);
+        int destinationSize = computeFieldSize(Destination.ROUTING_NUMBER_FIELD_NUMBER, routingNumber)
+                + computeFieldSize(Destination.ACCOUNT_NUMBER_FIELD_NUMBER, accountNumber);
+        byte[] body = new byte
+                [MAX_OVERHEAD_BYTES
+                        + key.length
+                        + accountId.length
+                        + currency.length
+                        + destinationSize
+                        + replaces.length];
+        CodedOutputStream output = CodedOutputStream.newInstance(body);
+        try {
+            writeField(output, PayoutRequest.IDEMPOTENCY_KEY_FIELD_NUMBER, key);
+            writeField(output, PayoutRequest.ACCOUNT_ID_FIELD_NUMBER, accountId);
+            if (request.getAmountMinor() != 0) {
+                output.writeUInt64(PayoutRequest.AMOUNT_MINOR_FIELD_NUMBER, request.getAmountMinor());
+            }
+            writeField(output, PayoutRequest.CURRENCY_FIELD_NUMBER, currency);
+            output.writeTag(PayoutRequest.DESTINATION_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(destinationSize);
+            writeField(output, Destination.ROUTING_NUMBER_FIELD_NUMBER, routingNumber);
+            writeField(output, Destination.ACCOUNT_NUMBER_FIELD_NUMBER, accountNumber);
+            writeField(output, PayoutRequest.REPLACES_FIELD_NUMBER, replaces);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode a payment in %d bytes".formatted(body.length), e);
+        }
+        return RequestHash.compute(body, output.getTotalBytesWritten());
+    }
+
+    private static int computeFieldSize(int fieldNumber, byte[] value) {
+        return value.length == 0 ? 0 : CodedOutputStream.computeByteArraySize(fieldNumber, value);
+    }
+
+    private static void writeField(CodedOutputStream output, int fieldNumber, byte[] value) throws IOException {
+        if (value.length > 0) {
+            output.writeByteArray(fieldNumber, value);
+        }
     }
 
     /**

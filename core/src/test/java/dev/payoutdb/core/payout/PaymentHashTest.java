@@ -2,11 +2,17 @@ package dev.payoutdb.core.payout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,6 +21,32 @@ class PaymentHashTest {
             idempotency_key: "k" account_id: "a" amount_minor: 100 currency: "EUR"
             destination { routing_number: "0110" account_number: "DE8937" holder_name: "Zoe" }
             """;
+
+    /** The hashes are stored, so their input must stay the message's serialization. */
+    @Test
+    void hashesTheSerializedPayment() {
+        Random random = new Random(1);
+        List<String> texts = List.of("", "A", "\u20ac9", "\uD83D\uDE00", "\uD83D", "7".repeat(127), "8".repeat(20_000));
+        Supplier<String> drawText = () -> texts.get(random.nextInt(texts.size()));
+        for (int count = 0; count < 500; count++) {
+            PayoutRequest payment = PayoutRequest.newBuilder()
+                    .setIdempotencyKey(drawText.get())
+                    .setAccountId(drawText.get())
+                    .setAmountMinor(random.nextBoolean() ? 0 : random.nextLong())
+                    .setCurrency(drawText.get())
+                    .setDestination(Destination.newBuilder()
+                            .setRoutingNumber(drawText.get())
+                            .setAccountNumber(drawText.get()))
+                    .setReplaces(drawText.get())
+                    .build();
+            ByteString digest = ByteString.copyFrom(
+                    Hashing.sha256().hashBytes(payment.toByteArray()).asBytes(), 0, 16);
+            ByteString expected = ByteString.copyFrom(new byte[] {1}).concat(digest);
+
+            assertThat(RequestHash.compute(payment.toByteString())).isEqualTo(expected);
+            assertThat(PaymentHash.compute(payment)).isEqualTo(expected);
+        }
+    }
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
