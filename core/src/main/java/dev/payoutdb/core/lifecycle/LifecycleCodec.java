@@ -108,6 +108,15 @@ public final class LifecycleCodec {
                 row.getReplacedBy(), row.getReplacesDisputedPayout() ? EarlierPayment.DISPUTED : EarlierPayment.PAID);
     }
 
+    /** Returns whether {@code state}, {@code batch_position} and {@code receipt_id} are the only fields that {@code lifecycle} sets. */
+    public static boolean needsOnlyCommonFields(PayoutLifecycle lifecycle) {
+        return (lifecycle.bank() instanceof BankResult.None || lifecycle.bank() instanceof BankResult.Paid)
+                && lifecycle.decisions().equals(Decisions.NONE)
+                && lifecycle.conflicts().equals(Conflicts.NONE)
+                && lifecycle.chain().equals(ChainLink.NONE)
+                && !lifecycle.hasLateReceipt();
+    }
+
     /** Writes {@code next} to {@code row}, whose present state is {@code current}. */
     public static void encode(PayoutLifecycle current, PayoutLifecycle next, StoredPayout.Builder row) {
         row.setState(next.getState())

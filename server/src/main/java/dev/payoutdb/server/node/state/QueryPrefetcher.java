@@ -1,9 +1,8 @@
 package dev.payoutdb.server.node.state;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ReadQuery;
-import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.RowTable;
 import dev.payoutdb.server.node.state.store.StateLayout;
@@ -56,9 +55,7 @@ public final class QueryPrefetcher {
         }
         for (int index = 0; index < payoutCount && !key.isEmpty(); index++) {
             byte[] payout = readRow(StateLayout.PAYOUT_PREFIX, key);
-            key = payout == null
-                    ? ""
-                    : Protos.parse(StoredPayout.parser(), payout).getPreviousKey();
+            key = payout == null ? "" : PayoutRow.decodeRow(payout).getPreviousKey();
         }
     }
 

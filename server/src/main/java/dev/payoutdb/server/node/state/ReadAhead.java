@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.store.RowTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,8 @@ public final class ReadAhead {
                 return;
             }
             List<String> allAccountIds = new ArrayList<>(accountIds);
-            payouts.forEach(payout -> allAccountIds.add(payout.getEvidence().getAccountId()));
+            payouts.forEach(payout ->
+                    allAccountIds.add(PayoutRow.decodeRow(payout).getEvidence().getAccountId()));
             start(loop, tables.accounts, allAccountIds, _ -> onLoaded.run());
         });
     }

@@ -30,6 +30,7 @@ import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.ledger.SalvageTable;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.migration.StateMigration;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payrun.HomeTable;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
@@ -217,11 +218,11 @@ public final class ShardState implements StateView {
 
     @Override
     public @Nullable StoredPayout findPayout(String idempotencyKey) {
-        StoredPayout row = reloading ? null : tables.payouts.find(idempotencyKey);
+        PayoutRow row = reloading ? null : findPayoutView(idempotencyKey);
         if (row == null) {
             return null;
         }
-        return ShardActions.addActions(this, applyLedgers(row));
+        return ShardActions.addActions(this, applyLedgers(row.toMessage()));
     }
 
     private StoredPayout applyLedgers(StoredPayout row) {
@@ -230,7 +231,7 @@ public final class ShardState implements StateView {
 
     /** Returns the version that clients see of the payout of {@code row}. */
     public long getVersion(StoredPayoutOrBuilder row) {
-        return applyLedgers(requireNonNull(tables.payouts.find(row.getEvidence().getIdempotencyKey()), MISSING_PAYOUT))
+        return applyLedgers(getPayoutView(row.getEvidence().getIdempotencyKey()).toMessage())
                 .getVersion();
     }
 
@@ -238,13 +239,17 @@ public final class ShardState implements StateView {
      * Returns the stored row, without a copy. The next applied record may change it. It must not be shown, because it lacks the
      * memberships, the version and the actions that {@link #findPayout} computes.
      */
-    public @Nullable StoredPayoutOrBuilder findPayoutView(String idempotencyKey) {
-        StoredPayout.Builder dirty = tables.payouts.findDirty(idempotencyKey);
-        return dirty == null ? tables.payouts.findClean(idempotencyKey) : dirty;
+    public @Nullable PayoutRow findPayoutView(String idempotencyKey) {
+        PayoutRow dirty = tables.payouts.findDirty(idempotencyKey);
+        if (dirty != null) {
+            return dirty;
+        }
+        byte[] encoded = tables.payouts.findClean(idempotencyKey);
+        return encoded == null ? null : PayoutRow.decodeRow(encoded);
     }
 
     /** As {@link #findPayoutView}, for a payout that an index or a record names. */
-    public StoredPayoutOrBuilder getPayoutView(String idempotencyKey) {
+    public PayoutRow getPayoutView(String idempotencyKey) {
         return requireNonNull(findPayoutView(idempotencyKey), MISSING_PAYOUT);
     }
 

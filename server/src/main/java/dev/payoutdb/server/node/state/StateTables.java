@@ -10,8 +10,8 @@ import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredOperatorAction;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.state.ledger.SalvageTable;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payrun.HomeTable;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
@@ -39,7 +39,7 @@ public final class StateTables {
 
     public final RowTable<Account, byte[]> accounts;
     public final RowTable<String, String> claims;
-    public final RowTable<StoredPayout.Builder, StoredPayout> payouts;
+    public final RowTable<PayoutRow, byte[]> payouts;
     public final PositionIndex positions;
 
     /** The keys of pending payouts, by commit position. */
@@ -105,10 +105,10 @@ public final class StateTables {
                 store,
                 StateLayout.PAYOUT_PREFIX,
                 new RowTable.Codec<>(
-                        StoredPayout.Builder::build,
-                        StoredPayout::toBuilder,
-                        StoredPayout::toByteArray,
-                        bytes -> Protos.parse(StoredPayout.parser(), bytes),
+                        PayoutRow::encodeRow,
+                        PayoutRow::decodeRow,
+                        Function.identity(),
+                        Function.identity(),
                         payout -> PAYOUT_BYTES
                                 + payout.getBody().size()
                                 + payout.getWithheldBody().size()));

@@ -24,6 +24,7 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.nio.charset.StandardCharsets;
@@ -71,8 +72,7 @@ class LegacyRulesTest {
                 applyRecord(state, drawRecord(random, "wage" + seed, keys));
                 for (String key : keys) {
                     StoredPayoutOrBuilder row = state.getPayoutView(key);
-                    StoredPayout payout =
-                            row instanceof StoredPayout.Builder builder ? builder.build() : (StoredPayout) row;
+                    StoredPayout payout = ((PayoutRow) row).toMessage();
                     hasher.putBytes(payout.toByteArray())
                             .putBoolean(PayoutOutcomes.isOwed(payout))
                             .putString(CancellationGroup.classify(payout).name(), StandardCharsets.UTF_8);

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BatchOutcome.Disposition;
+import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -10,10 +11,9 @@ import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.Resolution;
-import dev.payoutdb.server.node.state.transitions.ParsedChunk;
 import dev.payoutdb.server.node.state.transitions.RecordApplier;
-import java.util.List;
 
 final class TestRecords {
     private TestRecords() {}
@@ -38,12 +38,16 @@ final class TestRecords {
                 .setFirstPosition(state.getApplied().getPosition() + 1)
                 .setRecordCount(1)
                 .setTimestampMs(timestampMs)
+                .setEvidence(RecordList.newBuilder().addRecords(record).build().toByteString())
+                .setBodies(BodyList.newBuilder()
+                        .addBodies(ByteString.copyFromUtf8("body"))
+                        .build()
+                        .toByteString())
                 .build();
-        ParsedChunk parsed = new ParsedChunk(chunk, List.of(record.build()), List.of(ByteString.copyFromUtf8("body")));
         RecordApplier applier = new RecordApplier(state);
         boolean isApplied;
         do {
-            isApplied = applier.applyChunk(parsed);
+            isApplied = applier.applyChunk(chunk);
         } while (!isApplied);
     }
 

@@ -30,12 +30,14 @@ public record StateBenchmark(long payoutCount, int accountCount, boolean hasRand
     public Map<String, Double> run(Path directory) throws IOException {
         Topology topology = new Topology(
                 "benchmark", List.of("witnesses"), List.of(), false, Map.of(Setting.STATE_WRITE_INTERVAL_MS, 0L));
-        SyntheticLog log = new SyntheticLog(Protos.createPoint(1, 0), accountCount, hasRandomKeys);
+        List<LogChunk> epochStart = SyntheticLog.createEpochStart();
+        SyntheticLog log = new SyntheticLog(Protos.getLastPoint(epochStart.getLast()), accountCount, hasRandomKeys);
         Map<String, Double> figures = new LinkedHashMap<>();
         long blockCount = Math.ceilDiv(payoutCount, SyntheticLog.BLOCK_PAYOUT_COUNT);
         long storedCount;
         try (OfflineStore store = new OfflineStore(directory, topology)) {
             store.openState();
+            store.applyChunks(epochStart);
             // The first half compiles the code, and creates the accounts.
             applyBlocks(store, log, 0, blockCount / 2);
             measureApplication(store, log, blockCount / 2, blockCount, figures);

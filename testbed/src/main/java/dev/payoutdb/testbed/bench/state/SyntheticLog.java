@@ -3,20 +3,24 @@ package dev.payoutdb.testbed.bench.state;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Epoch;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.server.node.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -64,6 +68,28 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
                         .setHolderName("Zoë Worker " + account))
                 .setReference("Salary " + random.nextInt(1_000_000))
                 .build();
+    }
+
+    /** Returns the first chunks of a shard, which select the current rules and permit batches. */
+    static List<LogChunk> createEpochStart() {
+        ChunkList chunks = new ChunkList(Epoch.of(Protos.createPoint(1, 0)), 1);
+        chunks.records
+                .addRecordsBuilder()
+                .getEpochStartBuilder()
+                .setCause(PromotionCause.NEW_CLUSTER)
+                .setRulesVersion(ShardState.RULES_VERSION)
+                .getHistoryBuilder()
+                .setId(2);
+        chunks.closeChunk();
+        for (Step step : List.of(Step.PROMOTED, Step.RECONCILED, Step.SIGNED_OFF)) {
+            chunks.records
+                    .addRecordsBuilder()
+                    .getLedgerUpdateBuilder()
+                    .setLedgerEpoch(1)
+                    .setStep(step);
+        }
+        chunks.closeChunk();
+        return chunks.closed;
     }
 
     /** Returns the chunks of {@code records}, which have no bodies, after {@code end}. */

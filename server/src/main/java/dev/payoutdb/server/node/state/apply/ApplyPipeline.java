@@ -7,7 +7,6 @@ import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.transitions.ParsedChunk;
 import dev.payoutdb.server.node.state.transitions.RecordApplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,7 +100,7 @@ final class ApplyPipeline {
         long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
         while (!chunks.isEmpty()
                 && state.tables.getDirtyBytes() < dirtyBytesLimit
-                && applier.applyChunk(ParsedChunk.parse(chunks.getFirst()))) {
+                && applier.applyChunk(chunks.getFirst())) {
             chunks.removeFirst();
         }
     }
@@ -133,7 +132,7 @@ final class ApplyPipeline {
         loop.executeBlocking(
                 () -> {
                     Set<String> createdKeys = new HashSet<>();
-                    chunks.forEach(chunk -> ParsedChunk.collectRowKeys(chunk, createdKeys, payoutKeys, accountIds));
+                    chunks.forEach(chunk -> RowKeys.collectRowKeys(chunk, createdKeys, payoutKeys, accountIds));
                 },
                 () -> {
                     if (!closed) {

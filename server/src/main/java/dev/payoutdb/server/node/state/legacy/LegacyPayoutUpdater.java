@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
@@ -33,7 +34,7 @@ final class LegacyPayoutUpdater {
                 && !state.getLedgers().isOfFormatVersion1(payout.setCommitEpoch(stamp.epoch()))) {
             DetachedReplacements.findReplacementKey(state, evidence).ifPresent(payout::setReplacedBy);
         }
-        rows.insertPayout(payout, rules.usesRulesOfVersion4(), stamp);
+        rows.insertPayout(PayoutRow.fromBuilder(payout), rules.usesRulesOfVersion4(), stamp);
     }
 
     /** Applies {@code change} to fields that clients see. */

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.StoredQuarantine;
 import dev.payoutdb.server.node.state.Quarantines;
 import dev.payoutdb.server.node.state.ShardState;
@@ -59,7 +60,9 @@ public final class LegacyRecordApplier {
     public boolean applyRecord(LogRecord record, Supplier<ByteString> bodies, RecordStamp stamp) {
         StateHeader.Builder header = rows.getHeader();
         switch (record.getKindCase()) {
-            case CLAIM -> rows.insertClaim(record.getClaim(), stamp);
+            case CLAIM ->
+                rows.insertClaim(
+                        record.getClaim().getIdempotencyKey(), record.getClaim().getAccountId(), stamp);
             case PAYOUT -> applyPayout(record.getPayout(), bodies.get(), stamp);
             case BATCH -> outbox.applyBatch(record.getBatch(), stamp);
             case OUTCOME -> outbox.applyOutcome(record.getOutcome(), stamp);
@@ -145,9 +148,10 @@ public final class LegacyRecordApplier {
         updater.insert(payout, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
         unexplained.removeConflictsOfLinkedChain(evidence, stamp);
-        if (!evidence.getReplaces().isEmpty() && !payout.getReplacedBy().isEmpty()) {
+        StoredPayoutOrBuilder inserted = state.getPayoutView(evidence.getIdempotencyKey());
+        if (!evidence.getReplaces().isEmpty() && !inserted.getReplacedBy().isEmpty()) {
             // The payout connects two chains, each of which may have a payment.
-            replacements.openConflictIfPaidTwice(payout, stamp);
+            replacements.openConflictIfPaidTwice(inserted, stamp);
         }
     }
 

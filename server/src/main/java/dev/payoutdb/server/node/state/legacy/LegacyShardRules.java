@@ -4,7 +4,6 @@ import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.Resolution;
 import dev.payoutdb.core.proto.StoredPayRun;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardOperation;
@@ -34,8 +33,8 @@ final class LegacyShardRules {
                 ? state.getVersion(row)
                 : state.getLedgers()
                         .ranges
-                        .addMemberships(
-                                row instanceof StoredPayout.Builder builder ? builder.build() : (StoredPayout) row)
+                        .addMemberships(state.getPayoutView(row.getEvidence().getIdempotencyKey())
+                                .toMessage())
                         .getVersion();
     }
 

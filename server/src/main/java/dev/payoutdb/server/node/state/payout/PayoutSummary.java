@@ -41,7 +41,10 @@ public record PayoutSummary(
             CancellationGroup.SUPERSEDED);
 
     public static PayoutSummary create(StoredPayoutOrBuilder payout) {
-        PayoutLifecycle lifecycle = PayoutLifecycle.from(payout);
+        return create(payout, PayoutLifecycle.from(payout));
+    }
+
+    static PayoutSummary create(StoredPayoutOrBuilder payout, PayoutLifecycle lifecycle) {
         return new PayoutSummary(
                 payout.getState(),
                 payout.getGapStatus(),

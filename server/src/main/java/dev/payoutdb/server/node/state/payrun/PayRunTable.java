@@ -11,8 +11,10 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PositionIndexPage;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.state.store.IndexPage;
 import dev.payoutdb.server.node.state.store.RowTable;
 import dev.payoutdb.server.node.state.store.TotalSet;
 import dev.payoutdb.server.node.state.store.WriteBackTable;
@@ -37,14 +39,14 @@ public final class PayRunTable {
     /** The mutable form of a {@link StoredPayRun}. */
     private static final class PayRun {
         final StoredPayRun.Builder row;
-        final PositionIndexPage.Builder openPage;
+        final IndexPage openPage;
         final TotalSet totals;
         final TotalSet owedTotals;
         final UnpaidTotals unpaidTotals;
 
         PayRun(StoredPayRun stored) {
             row = stored.toBuilder().clearTotals().clearOwedTotals().clearOpenPage();
-            openPage = stored.getOpenPage().toBuilder();
+            openPage = new IndexPage(stored.getOpenPage());
             totals = new TotalSet(stored.getTotalsList());
             owedTotals = new TotalSet(stored.getOwedTotalsList());
             unpaidTotals = new UnpaidTotals(stored);
@@ -53,7 +55,7 @@ public final class PayRunTable {
         StoredPayRun toStored() {
             return unpaidTotals
                     .writeTotals(row.clone())
-                    .setOpenPage(openPage)
+                    .setOpenPage(openPage.toMessage())
                     .addAllTotals(totals.toTotals())
                     .addAllOwedTotals(owedTotals.toTotals())
                     .build();
@@ -61,7 +63,7 @@ public final class PayRunTable {
     }
 
     private final RowTable<PayRun, StoredPayRun> runs;
-    private final RowTable<PositionIndexPage, PositionIndexPage> pages;
+    private final RowTable<byte[], byte[]> pages;
 
     /** The payouts that joined their run late, by run and commit position. Everything is in the row's key. */
     private final RowTable<Boolean, Boolean> adoptions;
@@ -75,8 +77,16 @@ public final class PayRunTable {
                         PayRun::new,
                         StoredPayRun::toByteArray,
                         bytes -> Protos.parse(StoredPayRun.parser(), bytes),
-                        run -> RUN_BYTES + 2 * run.openPage.build().getSerializedSize()));
-        pages = new RowTable<>(store, pagePrefix, RowTable.Codec.createForMessage(PositionIndexPage.parser()));
+                        run -> RUN_BYTES + 2 * run.openPage.getMaxEncodedBytes()));
+        pages = new RowTable<>(
+                store,
+                pagePrefix,
+                new RowTable.Codec<>(
+                        Function.identity(),
+                        Function.identity(),
+                        Function.identity(),
+                        Function.identity(),
+                        page -> page.length));
         adoptions = new RowTable<>(
                 store,
                 adoptionPrefix,
@@ -93,14 +103,14 @@ public final class PayRunTable {
     }
 
     /** Records that {@code payout} was created or has changed. */
-    public void movePayout(StoredPayoutOrBuilder payout, PayoutSummary before, PayoutSummary after) {
+    public void movePayout(PayoutRow payout, PayoutSummary before, PayoutSummary after) {
         PayoutEvidence evidence = payout.getEvidence();
         if (evidence.getPayRunId().isEmpty()) {
             return;
         }
         PayRun run = openForUpdate(evidence.getPayRunId());
         if (before.state() == PayoutState.PAYOUT_STATE_UNSPECIFIED) {
-            appendEntry(run, evidence, payout.getCommitPosition());
+            appendEntry(run, payout);
         } else {
             run.totals.add(evidence, before.state(), GapStatus.GAP_STATUS_UNSPECIFIED, -1);
         }
@@ -139,16 +149,16 @@ public final class PayRunTable {
                 row.getCancelledEarlierCount() + after.computeChange(before, PayoutSummary::isCancelledEarlier));
     }
 
-    private void appendEntry(PayRun run, PayoutEvidence payout, long position) {
+    private void appendEntry(PayRun run, PayoutRow row) {
+        PayoutEvidence payout = row.getEvidence();
         long entryIndex = run.row.getPayoutCount() - run.row.getAdoptedCount();
         run.row.setPayoutCount(run.row.getPayoutCount() + 1);
         addKeyHash(run.row, payout);
-        run.openPage.addPositions(position).addIdempotencyKeys(payout.getIdempotencyKey());
+        run.openPage.addEntry(row.getCommitPosition(), row.getKeyBytes());
         runs.addDirtyBytes(ENTRY_BYTES);
-        if (run.openPage.getPositionsCount() == PAGE_ENTRY_COUNT) {
+        if (run.openPage.getEntryCount() == PAGE_ENTRY_COUNT) {
             String pageKey = formatPageKey(payout.getPayRunId(), entryIndex / PAGE_ENTRY_COUNT);
-            pages.add(pageKey, run.openPage.build());
-            pages.pack(pageKey);
+            pages.addPacked(pageKey, run.openPage.encodePage());
             run.openPage.clear();
         }
     }
@@ -252,7 +262,9 @@ public final class PayRunTable {
         long openPageIndex = (run.getPayoutCount() - run.getAdoptedCount()) / PAGE_ENTRY_COUNT;
         LongFunction<PositionIndexPage> pageReader = pageIndex -> pageIndex == openPageIndex
                 ? run.getOpenPage()
-                : requireNonNull(pages.find(formatPageKey(payRunId, pageIndex)), "A pay run lacks a page");
+                : Protos.parse(
+                        PositionIndexPage.parser(),
+                        requireNonNull(pages.find(formatPageKey(payRunId, pageIndex)), "A pay run lacks a page"));
         List<IndexEntry> entries = new ArrayList<>();
         long pageIndex = findFirstPageAfter(afterPosition, openPageIndex, pageReader);
         while (pageIndex <= openPageIndex && entries.size() < limit) {

@@ -1,13 +1,14 @@
 package dev.payoutdb.server.node.state.rows;
 
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.BatchOutcome;
-import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import java.util.List;
@@ -38,10 +39,10 @@ public interface ShardRows {
     /** Returns the mutable header. */
     StateHeader.Builder getHeader();
 
-    void insertClaim(KeyClaim claim, RecordStamp stamp);
+    void insertClaim(String idempotencyKey, String accountId, RecordStamp stamp);
 
     /** With {@code linksReplacement}, its pay run also counts a replacement that the payout already has. */
-    void insertPayout(StoredPayout.Builder payout, boolean linksReplacement, RecordStamp stamp);
+    void insertPayout(PayoutRow payout, boolean linksReplacement, RecordStamp stamp);
 
     /** Applies {@code change} to fields that clients see, which gives the payout and its account a new version. */
     void updatePayout(
@@ -50,6 +51,12 @@ public interface ShardRows {
     /** Applies {@code change}, which must keep the payout's state. */
     void updatePayoutWithoutVersion(
             StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change);
+
+    /** As {@link #updatePayout}, for a change of the lifecycle alone. */
+    void updateLifecycle(StoredPayoutOrBuilder current, RecordStamp stamp, FeedPolicy feed, PayoutLifecycle next);
+
+    /** As {@link #updatePayoutWithoutVersion}, for a change of the lifecycle alone. */
+    void updateLifecycleWithoutVersion(StoredPayoutOrBuilder current, RecordStamp stamp, PayoutLifecycle next);
 
     void markResentAfterBound(StoredPayoutOrBuilder current);
 

@@ -2,11 +2,12 @@ package dev.payoutdb.server.node.state.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Int64Value;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.BatchOutcome;
-import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
@@ -21,12 +22,14 @@ import dev.payoutdb.server.node.state.StateTables;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.ledger.LedgerRanges;
 import dev.payoutdb.server.node.state.ledger.RecentTotals;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.state.store.KeyIndex;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.node.state.store.TotalSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,23 +49,19 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public void insertPayout(StoredPayout.Builder payout, boolean linksReplacement, RecordStamp stamp) {
+    public void insertPayout(PayoutRow payout, boolean linksReplacement, RecordStamp stamp) {
         StateTables tables = state.tables;
         PayoutEvidence evidence = payout.getEvidence();
         Account account = tables.accounts.findForUpdate(evidence.getAccountId());
         if (account == null) {
             account = tables.accounts.add(evidence.getAccountId(), new Account());
         }
-        payout.setCommitEpoch(stamp.epoch())
-                .setCommitPosition(stamp.position())
-                .setCreatedAtMs(stamp.timestampMs())
-                .setPreviousKey(account.getNewestKey());
-        setVersion(payout, stamp);
-        account.addPayout(evidence, payout.getState(), stamp);
-        tables.payouts.add(evidence.getIdempotencyKey(), payout);
+        payout.setCommit(stamp, account.addPayout(payout.getKeyBytes(), evidence, payout.getState(), stamp));
+        payout.setVersion(stamp);
+        openForUpdate(payout);
         tables.header.setPayoutCount(tables.header.getPayoutCount() + 1);
         countIfUnclaimed(payout, 1);
-        tables.positions.append(stamp.position(), evidence.getIdempotencyKey());
+        tables.positions.append(stamp.position(), payout.getKeyBytes());
         PayRunRows.linkPayout(state, payout, linksReplacement);
         updateAggregates(PayoutSummary.ABSENT, payout, stamp);
     }
@@ -70,15 +69,31 @@ public final class TableRows implements ShardRows {
     @Override
     public void updatePayout(
             StoredPayoutOrBuilder current, RecordStamp stamp, FeedPolicy feed, Consumer<StoredPayout.Builder> change) {
-        StoredPayout.Builder payout = openForUpdate(current);
-        PayoutSummary before = PayoutSummary.create(payout);
+        PayoutRow payout = openForUpdate(current);
+        PayoutSummary before = payout.getSummary();
         countIfUnclaimed(payout, -1);
-        change.accept(payout);
+        payout.editFields(change);
         countIfUnclaimed(payout, 1);
-        setVersion(payout, stamp);
+        addVersion(payout, before, stamp, feed);
+    }
+
+    @Override
+    public void updateLifecycle(
+            StoredPayoutOrBuilder current, RecordStamp stamp, FeedPolicy feed, PayoutLifecycle next) {
+        PayoutRow payout = openForUpdate(current);
+        PayoutSummary before = payout.getSummary();
+        payout.setLifecycle(next);
+        addVersion(payout, before, stamp, feed);
+    }
+
+    private void addVersion(PayoutRow payout, PayoutSummary before, RecordStamp stamp, FeedPolicy feed) {
+        payout.setVersion(stamp);
         FeedEntry entry = feed.selectEntry(before, payout);
-        if (entry != FeedEntry.NONE) {
-            state.tables.changes.recordUpdate(payout, stamp.position(), entry == FeedEntry.SUPERSEDING);
+        if (entry != FeedEntry.NONE && payout.getChangePosition() != stamp.position()) {
+            state.tables.changes.recordUpdate(payout.getKeyBytes(), stamp.position());
+            if (entry == FeedEntry.SUPERSEDING) {
+                payout.setChangePosition(stamp.position());
+            }
         }
         PayoutEvidence evidence = payout.getEvidence();
         requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
@@ -102,13 +117,13 @@ public final class TableRows implements ShardRows {
 
     @Override
     public void markResentAfterBound(StoredPayoutOrBuilder current) {
-        openForUpdate(current).setResentAfterBound(true);
+        openForUpdate(current).editFields(row -> row.setResentAfterBound(true));
     }
 
     @Override
     public void markResubmitted(StoredPayoutOrBuilder current) {
         countIfUnclaimed(current, -1);
-        openForUpdate(current).setResubmitted(true);
+        openForUpdate(current).editFields(row -> row.setResubmitted(true));
     }
 
     private void countIfUnclaimed(StoredPayoutOrBuilder payout, int change) {
@@ -140,27 +155,29 @@ public final class TableRows implements ShardRows {
     @Override
     public void updatePayoutWithoutVersion(
             StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
-        StoredPayout.Builder payout = openForUpdate(current);
-        PayoutSummary before = PayoutSummary.create(payout);
-        change.accept(payout);
+        PayoutRow payout = openForUpdate(current);
+        PayoutSummary before = payout.getSummary();
+        payout.editFields(change);
+        updateAggregates(before, payout, stamp);
+    }
+
+    @Override
+    public void updateLifecycleWithoutVersion(StoredPayoutOrBuilder current, RecordStamp stamp, PayoutLifecycle next) {
+        PayoutRow payout = openForUpdate(current);
+        PayoutSummary before = payout.getSummary();
+        payout.setLifecycle(next);
         updateAggregates(before, payout, stamp);
     }
 
     /** Returns the mutable row of {@code current}, which must be the payout's present row. */
-    private StoredPayout.Builder openForUpdate(StoredPayoutOrBuilder current) {
-        return current instanceof StoredPayout clean
-                ? state.tables.payouts.add(clean.getEvidence().getIdempotencyKey(), clean.toBuilder())
-                : (StoredPayout.Builder) current;
+    @CanIgnoreReturnValue
+    private PayoutRow openForUpdate(StoredPayoutOrBuilder current) {
+        PayoutRow row = (PayoutRow) current;
+        return row.markOpen() ? state.tables.payouts.add(row.getEvidence().getIdempotencyKey(), row) : row;
     }
 
-    private static void setVersion(StoredPayout.Builder payout, RecordStamp stamp) {
-        payout.setVersionEpoch(stamp.epoch())
-                .setVersion(stamp.position())
-                .setUpdatedAtMs(Math.max(payout.getUpdatedAtMs(), stamp.timestampMs()));
-    }
-
-    private void updateAggregates(PayoutSummary before, StoredPayout.Builder payout, RecordStamp stamp) {
-        PayoutSummary after = PayoutSummary.create(payout);
+    private void updateAggregates(PayoutSummary before, PayoutRow payout, RecordStamp stamp) {
+        PayoutSummary after = payout.getSummary();
         if (!after.equals(before)) {
             updateTotals(before, after, payout);
             updateIndexes(before, after, payout);
@@ -174,7 +191,7 @@ public final class TableRows implements ShardRows {
         }
     }
 
-    private void updateTotals(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
+    private void updateTotals(PayoutSummary before, PayoutSummary after, PayoutRow payout) {
         state.ledgers.movePayout(payout, before, after);
         before.addIfOwed(state.tables.owedTotals, payout.getEvidence(), -1);
         after.addIfOwed(state.tables.owedTotals, payout.getEvidence(), 1);
@@ -183,7 +200,7 @@ public final class TableRows implements ShardRows {
                 state, payout, after.computeChange(before, summary -> summary.state() == PayoutState.PAID));
     }
 
-    private void updateIndexes(PayoutSummary before, PayoutSummary after, StoredPayout.Builder payout) {
+    private void updateIndexes(PayoutSummary before, PayoutSummary after, PayoutRow payout) {
         StateTables tables = state.tables;
         int pendingChange = after.computeChange(before, summary -> summary.state() == PayoutState.PENDING);
         int conflictChange = after.computeChange(before, PayoutSummary::hasOpenConflict);
@@ -218,10 +235,10 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public void insertClaim(KeyClaim claim, RecordStamp stamp) {
-        state.tables.claims.addPacked(claim.getIdempotencyKey(), claim.getAccountId());
+    public void insertClaim(String idempotencyKey, String accountId, RecordStamp stamp) {
+        state.tables.claims.addPacked(idempotencyKey, accountId);
         for (StateListener listener : state.getListeners()) {
-            listener.onClaimAdded(claim.getIdempotencyKey(), stamp.position());
+            listener.onClaimAdded(idempotencyKey, stamp.position());
         }
     }
 
@@ -233,7 +250,7 @@ public final class TableRows implements ShardRows {
 
     @Override
     public void addPosition(long position, String idempotencyKey) {
-        state.tables.positions.append(position, idempotencyKey);
+        state.tables.positions.append(position, StateLayout.encodeString(idempotencyKey));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.payoutdb.server.node.state.store;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -9,8 +9,6 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 
 /** The mutable form of a {@link StoredAccount}. Every payout decodes and encodes one, so that builds no message. */
@@ -18,14 +16,14 @@ public final class Account {
     /** Bounds the encoded fields other than the totals and the newest key's characters. */
     private static final int MAX_SCALAR_BYTES = 40;
 
-    private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+    private static final byte[] NO_KEY = {};
 
     /** The field of {@link StoredAccount} that releases before 0.7.0 wrote, and that nothing reads. */
     private static final int RETIRED_FIELD_NUMBER = 6;
 
     private final TotalSet totals = new TotalSet(List.of());
     private long payoutCount;
-    private String newestKey = "";
+    private byte[] newestKey = NO_KEY;
     private long versionEpoch;
     private long version;
 
@@ -37,7 +35,7 @@ public final class Account {
                 switch (WireFormat.getTagFieldNumber(tag)) {
                     case StoredAccount.PAYOUT_COUNT_FIELD_NUMBER -> account.payoutCount = input.readUInt64();
                     case StoredAccount.TOTALS_FIELD_NUMBER -> account.totals.readTotal(input);
-                    case StoredAccount.NEWEST_KEY_FIELD_NUMBER -> account.newestKey = input.readString();
+                    case StoredAccount.NEWEST_KEY_FIELD_NUMBER -> account.newestKey = input.readByteArray();
                     case StoredAccount.VERSION_EPOCH_FIELD_NUMBER -> account.versionEpoch = input.readUInt64();
                     case StoredAccount.VERSION_FIELD_NUMBER -> account.version = input.readUInt64();
                     case RETIRED_FIELD_NUMBER -> input.skipField(tag);
@@ -52,29 +50,27 @@ public final class Account {
 
     /** Returns the bytes that Protobuf gives the {@link StoredAccount}. The account must have a payout. */
     public byte[] encodeRow() {
-        int maxBytes = MAX_SCALAR_BYTES + MAX_UTF8_BYTES_PER_CHAR * newestKey.length() + totals.getMaxEncodedBytes();
-        byte[] buffer = new byte[maxBytes];
-        CodedOutputStream output = CodedOutputStream.newInstance(buffer);
-        try {
-            output.writeUInt64(StoredAccount.PAYOUT_COUNT_FIELD_NUMBER, payoutCount);
-            totals.writeTotals(StoredAccount.TOTALS_FIELD_NUMBER, output);
-            output.writeByteArray(StoredAccount.NEWEST_KEY_FIELD_NUMBER, newestKey.getBytes(StandardCharsets.UTF_8));
-            output.writeUInt64(StoredAccount.VERSION_EPOCH_FIELD_NUMBER, versionEpoch);
-            output.writeUInt64(StoredAccount.VERSION_FIELD_NUMBER, version);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot encode an account's row", e);
-        }
-        return Arrays.copyOf(buffer, output.getTotalBytesWritten());
+        RowWriter writer = new RowWriter(MAX_SCALAR_BYTES + newestKey.length + totals.getMaxEncodedBytes());
+        writer.writeVarint(StoredAccount.PAYOUT_COUNT_FIELD_NUMBER, payoutCount);
+        totals.writeTotals(StoredAccount.TOTALS_FIELD_NUMBER, writer);
+        writer.writeBytes(StoredAccount.NEWEST_KEY_FIELD_NUMBER, newestKey);
+        writer.writeVarint(StoredAccount.VERSION_EPOCH_FIELD_NUMBER, versionEpoch);
+        writer.writeVarint(StoredAccount.VERSION_FIELD_NUMBER, version);
+        return writer.toByteArray();
     }
 
     public String getNewestKey() {
-        return newestKey;
+        return StateLayout.decodeString(newestKey);
     }
 
-    public void addPayout(PayoutEvidence payout, PayoutState state, RecordStamp stamp) {
+    /** Adds the payout with {@code idempotencyKey}, and returns the key of the preceding one. Both are in UTF-8. */
+    @CanIgnoreReturnValue
+    public byte[] addPayout(byte[] idempotencyKey, PayoutEvidence payout, PayoutState state, RecordStamp stamp) {
+        byte[] previousKey = newestKey;
         payoutCount++;
-        newestKey = payout.getIdempotencyKey();
+        newestKey = idempotencyKey;
         addToTotals(payout, state, stamp);
+        return previousKey;
     }
 
     public void movePayout(PayoutEvidence payout, PayoutState oldState, PayoutState newState, RecordStamp stamp) {

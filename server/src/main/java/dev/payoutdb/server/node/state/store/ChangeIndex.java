@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.state.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,17 +32,11 @@ public final class ChangeIndex {
         return position << ORDINAL_BITS | MAX_ORDINAL;
     }
 
-    /** With {@code supersedesEntries}, readers skip the payout's earlier entries. */
-    public void recordUpdate(StoredPayout.Builder payout, long position, boolean supersedesEntries) {
-        if (payout.getChangePosition() == position) {
-            return;
-        }
+    /** @param idempotencyKey in UTF-8 */
+    public void recordUpdate(byte[] idempotencyKey, long position) {
         lastIndex = Math.max(lastIndex, position << ORDINAL_BITS) + 1;
         checkState(lastIndex <= getEndIndex(position), "The record at position=%s changes too many payouts", position);
-        updates.append(lastIndex, payout.getEvidence().getIdempotencyKey());
-        if (supersedesEntries) {
-            payout.setChangePosition(position);
-        }
+        updates.append(lastIndex, idempotencyKey);
     }
 
     /** Returns whether {@code entry} is a change of {@code payout} that no later entry supersedes. */

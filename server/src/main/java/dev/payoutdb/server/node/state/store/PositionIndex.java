@@ -19,15 +19,16 @@ public final class PositionIndex implements WriteBackTable {
     /** Encoded at once, so that the keys do not outlive their records. */
     private final PositionTable<byte[]> pages;
 
-    private final PositionIndexPage.Builder openPage = PositionIndexPage.newBuilder();
+    private final IndexPage openPage = new IndexPage(PositionIndexPage.getDefaultInstance());
 
     public PositionIndex(KeyValueStore store, char prefix) {
         pages = new PositionTable<>(store, prefix, Function.identity(), Function.identity());
     }
 
-    public void append(long position, String idempotencyKey) {
-        openPage.addPositions(position).addIdempotencyKeys(idempotencyKey);
-        if (openPage.getPositionsCount() == PAGE_ENTRY_COUNT) {
+    /** @param idempotencyKey in UTF-8 */
+    public void append(long position, byte[] idempotencyKey) {
+        openPage.addEntry(position, idempotencyKey);
+        if (openPage.getEntryCount() == PAGE_ENTRY_COUNT) {
             closePage();
         }
     }
@@ -39,7 +40,7 @@ public final class PositionIndex implements WriteBackTable {
                         .map(page -> Protos.parse(PositionIndexPage.parser(), page))
                         .toList();
         List<IndexEntry> entries = new ArrayList<>();
-        for (PositionIndexPage page : closedPages.isEmpty() ? List.of(openPage.build()) : closedPages) {
+        for (PositionIndexPage page : closedPages.isEmpty() ? List.of(openPage.toMessage()) : closedPages) {
             for (int index = 0; index < page.getPositionsCount() && entries.size() < limit; index++) {
                 long position = page.getPositions(index);
                 if (position > afterPosition && position <= endPosition) {
@@ -51,10 +52,8 @@ public final class PositionIndex implements WriteBackTable {
     }
 
     private void closePage() {
-        if (openPage.getPositionsCount() > 0) {
-            pages.put(
-                    openPage.getPositions(openPage.getPositionsCount() - 1),
-                    openPage.build().toByteArray());
+        if (openPage.getEntryCount() > 0) {
+            pages.put(openPage.getLastPosition(), openPage.encodePage());
             openPage.clear();
         }
     }

@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.state.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.base.Utf8;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
@@ -47,6 +46,8 @@ public final class TotalSet {
 
     /** Bounds an encoded {@link Total} with its tag and its length, other than its currency's characters. */
     private static final int MAX_SCALAR_BYTES = 48;
+
+    private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
     private @Nullable Group first;
 
@@ -109,8 +110,16 @@ public final class TotalSet {
 
     /** Returns the groups that are not empty, in an order that is the same on every node. */
     private List<Group> listGroups() {
-        if (first != null && first.next == null && first.count > 0) {
-            return List.of(first);
+        Group filled = null;
+        int filledCount = 0;
+        for (Group group = first; group != null; group = group.next) {
+            if (group.count > 0) {
+                filled = group;
+                filledCount++;
+            }
+        }
+        if (filledCount <= 1) {
+            return filled == null ? List.of() : List.of(filled);
         }
         List<Group> groups = new ArrayList<>(2);
         for (Group group = first; group != null; group = group.next) {
@@ -122,35 +131,39 @@ public final class TotalSet {
         return groups;
     }
 
-    int getMaxEncodedBytes() {
+    public int getMaxEncodedBytes() {
         int byteCount = 0;
         for (Group group = first; group != null; group = group.next) {
-            byteCount += MAX_SCALAR_BYTES + Utf8.encodedLength(group.currency);
+            byteCount += MAX_SCALAR_BYTES + MAX_UTF8_BYTES_PER_CHAR * group.currency.length();
         }
         return byteCount;
     }
 
     /** Writes {@link #toTotals} as the repeated field {@code fieldNumber}, without building the messages. */
-    void writeTotals(int fieldNumber, CodedOutputStream output) throws IOException {
+    public void writeTotals(int fieldNumber, RowWriter writer) {
         for (Group group : listGroups()) {
-            // The fields after the currency are varints with consecutive numbers.
-            long[] values = {
-                group.state.getNumber(), group.gapStatus.getNumber(), group.count, group.amountLow, group.amountHigh
-            };
             byte[] currency = group.currency.getBytes(StandardCharsets.UTF_8);
-            int byteCount = CodedOutputStream.computeByteArraySize(Total.CURRENCY_FIELD_NUMBER, currency);
-            for (long value : values) {
-                byteCount += value == 0 ? 0 : CodedOutputStream.computeUInt64Size(Total.STATE_FIELD_NUMBER, value);
-            }
-            output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(byteCount);
-            output.writeByteArray(Total.CURRENCY_FIELD_NUMBER, currency);
-            for (int index = 0; index < values.length; index++) {
-                if (values[index] != 0) {
-                    output.writeUInt64(Total.STATE_FIELD_NUMBER + index, values[index]);
-                }
-            }
+            writer.beginNestedField(
+                    fieldNumber,
+                    (currency.length == 0
+                                    ? 0
+                                    : CodedOutputStream.computeByteArraySize(Total.CURRENCY_FIELD_NUMBER, currency))
+                            + computeFieldSize(Total.STATE_FIELD_NUMBER, group.state.getNumber())
+                            + computeFieldSize(Total.GAP_STATUS_FIELD_NUMBER, group.gapStatus.getNumber())
+                            + computeFieldSize(Total.COUNT_FIELD_NUMBER, group.count)
+                            + computeFieldSize(Total.AMOUNT_LOW_FIELD_NUMBER, group.amountLow)
+                            + computeFieldSize(Total.AMOUNT_HIGH_FIELD_NUMBER, group.amountHigh));
+            writer.writeBytes(Total.CURRENCY_FIELD_NUMBER, currency);
+            writer.writeVarint(Total.STATE_FIELD_NUMBER, group.state.getNumber());
+            writer.writeVarint(Total.GAP_STATUS_FIELD_NUMBER, group.gapStatus.getNumber());
+            writer.writeVarint(Total.COUNT_FIELD_NUMBER, group.count);
+            writer.writeVarint(Total.AMOUNT_LOW_FIELD_NUMBER, group.amountLow);
+            writer.writeVarint(Total.AMOUNT_HIGH_FIELD_NUMBER, group.amountHigh);
         }
+    }
+
+    private static int computeFieldSize(int fieldNumber, long value) {
+        return value == 0 ? 0 : CodedOutputStream.computeUInt64Size(fieldNumber, value);
     }
 
     /** Adds the group of one length-delimited {@link Total}, without building the message. */

@@ -1,12 +1,12 @@
 package dev.payoutdb.server.node.state.transitions;
 
-import dev.payoutdb.core.lifecycle.LifecycleCodec;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
@@ -36,12 +36,12 @@ final class PayoutUpdater {
 
     /** Applies {@code event} to the payout whose present row is {@code current}. A visible change gives it a new version. */
     Transition applyEvent(StoredPayoutOrBuilder current, PayoutEvent event, RecordStamp stamp) {
-        PayoutLifecycle before = PayoutLifecycle.from(current);
+        PayoutLifecycle before = ((PayoutRow) current).getLifecycle();
         PayoutLifecycle after = before.apply(event);
         if (after.hasVisibleChangeSince(before)) {
-            update(current, stamp, row -> LifecycleCodec.encode(before, after, row));
+            rows.updateLifecycle(current, stamp, feedPolicy, after);
         } else if (!after.send().equals(before.send())) {
-            rows.updatePayoutWithoutVersion(current, stamp, row -> LifecycleCodec.encode(before, after, row));
+            rows.updateLifecycleWithoutVersion(current, stamp, after);
         }
         return new Transition(before, after);
     }

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.lifecycle.LifecycleCodec;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.Reissues;
@@ -18,17 +17,18 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StateHeader;
-import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredQuarantine;
 import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.Quarantines;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.legacy.LegacyRecordApplier;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.rows.TableRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import java.util.Iterator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 
 /**
@@ -62,28 +62,23 @@ public final class RecordApplier {
     }
 
     /** Applies a chunk. Returns false if it is an epoch start with work left, which must be applied again. */
-    public boolean applyChunk(ParsedChunk parsed) {
-        LogChunk chunk = parsed.chunk();
+    public boolean applyChunk(LogChunk chunk) {
         StateHeader.Builder header = rows.getHeader();
         checkState(
                 chunk.getFirstPosition() == header.getApplied().getPosition() + 1,
                 "first_position=%s does not follow applied position=%s",
                 chunk.getFirstPosition(),
                 header.getApplied().getPosition());
-        boolean usesLegacyRules = selectRulesVersion(parsed) <= LegacyRecordApplier.LAST_RULES_VERSION;
+
         if (chunk.getBodiesMissing() && header.getFirstBodilessPosition() == 0) {
             header.setFirstBodilessPosition(chunk.getFirstPosition());
         }
-        Iterator<ByteString> storedBodies = parsed.bodies().iterator();
-        Supplier<ByteString> bodies = chunk.getBodiesMissing() ? () -> ByteString.EMPTY : storedBodies::next;
-        long position = chunk.getFirstPosition();
-        for (LogRecord record : parsed.records()) {
-            RecordStamp stamp = new RecordStamp(chunk.getEpoch(), position++, chunk.getTimestampMs());
-            if (!(usesLegacyRules
-                    ? legacy.applyRecord(record, bodies, stamp)
-                    : applyRecord(record, bodies, chunk.getEpochId(), stamp))) {
+        try {
+            if (!applyRecords(chunk)) {
                 return false;
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot parse the chunk at first_position=" + chunk.getFirstPosition(), e);
         }
         rows.finishChunk();
         if (header.hasRestoredFrom()) {
@@ -94,23 +89,41 @@ public final class RecordApplier {
     }
 
     /** An epoch start selects the rules for itself and its epoch. The version never decreases. */
-    private int selectRulesVersion(ParsedChunk parsed) {
-        int startVersion = parsed.records().isEmpty()
-                ? 0
-                : parsed.records().getFirst().getEpochStart().getRulesVersion();
-        ShardState.checkRulesVersion(startVersion);
-        return Math.max(rows.getHeader().getRulesVersion(), startVersion);
+    private boolean applyRecords(LogChunk chunk) throws IOException {
+        ChunkReader reader = new ChunkReader(chunk);
+        int rulesVersion = rows.getHeader().getRulesVersion();
+        for (long position = chunk.getFirstPosition(); reader.hasRecord(); position++) {
+            RecordStamp stamp = new RecordStamp(chunk.getEpoch(), position, chunk.getTimestampMs());
+            int kindNumber = reader.readKindNumber();
+            if (kindNumber == LogRecord.CLAIM_FIELD_NUMBER) {
+                reader.readClaim(stamp, rows::insertClaim);
+            } else if (kindNumber == LogRecord.PAYOUT_FIELD_NUMBER && !isLegacy(rulesVersion)) {
+                applyPayout(reader.readPayout(), stamp);
+            } else {
+                LogRecord record = reader.readRecord();
+                int startVersion = record.getEpochStart().getRulesVersion();
+                ShardState.checkRulesVersion(startVersion);
+                if (!(isLegacy(Math.max(rulesVersion, startVersion))
+                        ? legacy.applyRecord(record, reader::readBody, stamp)
+                        : applyRecord(record, reader::readBody, chunk.getEpochId(), stamp))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean isLegacy(int rulesVersion) {
+        return rulesVersion <= LegacyRecordApplier.LAST_RULES_VERSION;
     }
 
     /** Returns false if {@code record} is an epoch start with work left. */
     private boolean applyRecord(LogRecord record, Supplier<ByteString> bodies, int epochId, RecordStamp stamp) {
         StateHeader.Builder header = rows.getHeader();
         switch (record.getKindCase()) {
-            case CLAIM -> rows.insertClaim(record.getClaim(), stamp);
-            case PAYOUT -> {
-                applyPayout(record.getPayout(), bodies.get(), stamp);
-                salvage.countNewPayout(record.getPayout());
-            }
+            case CLAIM, PAYOUT ->
+                throw new IllegalArgumentException(
+                        "A record of kind=%s is read in place".formatted(record.getKindCase()));
             case BATCH -> outbox.applyBatch(record.getBatch(), stamp);
             case OUTCOME -> outbox.applyOutcome(record.getOutcome(), stamp);
             case EPOCH_START -> {
@@ -164,7 +177,8 @@ public final class RecordApplier {
     }
 
     /** The primary appends a payout only for a key that has none, so that is not checked here. */
-    private void applyPayout(PayoutEvidence evidence, ByteString body, RecordStamp stamp) {
+    private void applyPayout(PayoutRow payout, RecordStamp stamp) {
+        PayoutEvidence evidence = payout.getEvidence();
         if (!evidence.getReplaces().isEmpty()) {
             legacy.repairChain(evidence.getReplaces(), stamp);
         }
@@ -174,11 +188,11 @@ public final class RecordApplier {
         if (runCancellation != null && state.knowsSends(evidence.getAccountId()) && !state.defersCancellations()) {
             lifecycle = lifecycle.apply(new PayoutEvent.PayRunCancelled(runCancellation, false));
         }
-        StoredPayout.Builder payout =
-                StoredPayout.newBuilder().setEvidence(evidence).setBody(body);
-        LifecycleCodec.encode(PayoutLifecycle.QUEUED, lifecycle, payout);
+        if (!lifecycle.equals(payout.getLifecycle())) {
+            payout.setLifecycle(lifecycle);
+        }
         if (evidence.getForcedLedgerEpoch() != 0) {
-            ledgers.addForcedEntry(payout, stamp);
+            payout.editFields(row -> ledgers.addForcedEntry(row, stamp));
         }
         rows.insertPayout(payout, true, stamp);
         recordReissue(evidence, stamp);
@@ -188,6 +202,7 @@ public final class RecordApplier {
             unexplained.removeConflictsOfLinkedChain(evidence, stamp);
             replacements.openConflictIfPaidTwice(evidence.getIdempotencyKey(), stamp);
         }
+        salvage.countNewPayout(evidence);
     }
 
     /** A reissue sends money on an operator's decision. One that was rebuilt from its receipt has no known actor or time. */

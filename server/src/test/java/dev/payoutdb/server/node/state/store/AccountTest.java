@@ -28,7 +28,7 @@ class AccountTest {
             PayoutState state = PayoutState.forNumber(random.nextInt(1, 6));
             RecordStamp stamp =
                     new RecordStamp(Long.MAX_VALUE >> random.nextInt(63), Long.MAX_VALUE >> random.nextInt(63), 0);
-            account.addPayout(payout, PayoutState.PENDING, stamp);
+            account.addPayout(StateLayout.encodeString(payout.getIdempotencyKey()), payout, PayoutState.PENDING, stamp);
             account.movePayout(payout, PayoutState.PENDING, state, stamp);
             expectedTotals.add(payout, state, GapStatus.GAP_STATUS_UNSPECIFIED, 1);
 

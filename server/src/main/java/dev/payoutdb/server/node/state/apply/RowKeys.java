@@ -1,8 +1,6 @@
-package dev.payoutdb.server.node.state.transitions;
+package dev.payoutdb.server.node.state.apply;
 
-import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.RecordList;
@@ -10,28 +8,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** A chunk with its records and bodies. */
-public record ParsedChunk(LogChunk chunk, List<LogRecord> records, List<ByteString> bodies) {
-    public static ParsedChunk parse(LogChunk chunk) {
-        return new ParsedChunk(
-                chunk,
-                parseRecords(chunk),
-                Protos.parse(BodyList.parser(), chunk.getBodies()).getBodiesList());
-    }
-
-    private static List<LogRecord> parseRecords(LogChunk chunk) {
-        return Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList();
-    }
+/** Finds the rows to read ahead. */
+final class RowKeys {
+    private RowKeys() {}
 
     /** Adds the payouts and accounts that applying the chunk reads, apart from those of rare records. */
-    public static void collectRowKeys(
+    static void collectRowKeys(
             LogChunk chunk, Set<String> createdKeys, List<String> payoutKeys, List<String> accountIds) {
         Consumer<String> addPayoutKey = key -> {
             if (!createdKeys.contains(key)) {
                 payoutKeys.add(key);
             }
         };
-        for (LogRecord record : parseRecords(chunk)) {
+        for (LogRecord record :
+                Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList()) {
             switch (record.getKindCase()) {
                 case PAYOUT -> {
                     createdKeys.add(record.getPayout().getIdempotencyKey());

@@ -1,0 +1,66 @@
+package dev.payoutdb.server.node.state.store;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.PositionIndexPage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The mutable form of a {@link PositionIndexPage}. It keeps its keys in UTF-8, so that encoding it only copies them. */
+public final class IndexPage {
+    private final LongArrayList positions = new LongArrayList();
+    private final List<byte[]> keys = new ArrayList<>();
+    private int positionBytes;
+    private int keyBytes;
+
+    public IndexPage(PositionIndexPage page) {
+        for (int index = 0; index < page.getPositionsCount(); index++) {
+            addEntry(page.getPositions(index), StateLayout.encodeString(page.getIdempotencyKeys(index)));
+        }
+    }
+
+    public void addEntry(long position, byte[] idempotencyKey) {
+        positions.add(position);
+        keys.add(idempotencyKey);
+        positionBytes += CodedOutputStream.computeUInt64SizeNoTag(position);
+        keyBytes += RowWriter.MAX_FIELD_OVERHEAD_BYTES + idempotencyKey.length;
+    }
+
+    public int getEntryCount() {
+        return keys.size();
+    }
+
+    long getLastPosition() {
+        return positions.getLong(positions.size() - 1);
+    }
+
+    public int getMaxEncodedBytes() {
+        return RowWriter.MAX_FIELD_OVERHEAD_BYTES + positionBytes + keyBytes;
+    }
+
+    public byte[] encodePage() {
+        RowWriter writer = new RowWriter(getMaxEncodedBytes());
+        if (!keys.isEmpty()) {
+            writer.beginNestedField(PositionIndexPage.POSITIONS_FIELD_NUMBER, positionBytes);
+        }
+        for (int index = 0; index < keys.size(); index++) {
+            writer.writePackedVarint(positions.getLong(index));
+        }
+        for (byte[] key : keys) {
+            writer.writeBytes(PositionIndexPage.IDEMPOTENCY_KEYS_FIELD_NUMBER, key);
+        }
+        return writer.toByteArray();
+    }
+
+    public PositionIndexPage toMessage() {
+        return Protos.parse(PositionIndexPage.parser(), encodePage());
+    }
+
+    public void clear() {
+        positions.clear();
+        keys.clear();
+        positionBytes = 0;
+        keyBytes = 0;
+    }
+}
