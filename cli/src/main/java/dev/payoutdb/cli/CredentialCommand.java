@@ -1,6 +1,7 @@
 package dev.payoutdb.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.server.security.Credential;
@@ -73,10 +74,21 @@ final class CredentialCommand {
                             names = "--role",
                             required = true,
                             paramLabel = "ROLE",
-                            description = "client, auditor (read-only), operator or backup.")
-                    Role role)
+                            description = "client, approver, auditor (read-only), operator or backup.")
+                    Role role,
+            @Option(
+                            names = "--employer",
+                            paramLabel = "ID",
+                            split = ",",
+                            description =
+                                    "Limit a client, an approver or an auditor to these employers, or '*' for any one at a time. Default: the employer default, or the whole cluster for an auditor.")
+                    @Nullable
+                    List<String> employers)
             throws IOException {
-        spec.commandLine().getOut().println(CredentialFile.addToAll(target.findFiles(), name, role));
+        spec.commandLine()
+                .getOut()
+                .println(CredentialFile.addToAll(
+                        target.findFiles(), name, role, requireNonNullElse(employers, List.of())));
     }
 
     @Command(name = "revoke", description = "Revoke a credential.")
@@ -112,8 +124,11 @@ final class CredentialCommand {
             output.println(file.getPath());
             for (Credential credential : file.read()) {
                 output.printf(
-                        "  %-24s %-9s %s%n",
-                        credential.name(), credential.role().getLabel(), credential.createdAt());
+                        "  %-24s %-9s %s%s%n",
+                        credential.name(),
+                        credential.role().getLabel(),
+                        credential.createdAt(),
+                        credential.employers().isEmpty() ? "" : "  " + String.join(",", credential.employers()));
             }
         }
     }

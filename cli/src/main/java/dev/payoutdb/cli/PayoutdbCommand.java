@@ -21,6 +21,7 @@ import dev.payoutdb.cli.operator.CancelCommand;
 import dev.payoutdb.cli.operator.ChangesCommand;
 import dev.payoutdb.cli.operator.ConfigurationCommand;
 import dev.payoutdb.cli.operator.ConflictCommand;
+import dev.payoutdb.cli.operator.EmployerCommand;
 import dev.payoutdb.cli.operator.ExportCommand;
 import dev.payoutdb.cli.operator.LedgerCommand;
 import dev.payoutdb.cli.operator.OutboxCommand;
@@ -74,6 +75,7 @@ public final class PayoutdbCommand implements StartTimeSource {
             ClusterCommand.class,
             PayCommand.class,
             PayRunCommand.class,
+            EmployerCommand.class,
             CancelCommand.class,
             ReissueCommand.class,
             WriteOffCommand.class,

@@ -11,14 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param target the path and the query, percent-encoded
  * @param body the JSON model of a POST, or null for a GET
  */
-record ApiRequest(Kind kind, String target, @Nullable Object body, ReplyCheck replyCheck) {
+record ApiRequest(
+        Kind kind,
+        String target,
+        @Nullable Object body,
+        ReplyCheck replyCheck,
+        @Nullable String employer) {
     /** Decides whether a decoded 2xx reply answers the request. See {@link ReplyReader} for {@code isAuthentic}. */
     interface ReplyCheck {
         boolean accepts(Object reply, boolean isAuthentic);
     }
 
+    ApiRequest(Kind kind, String target, @Nullable Object body, ReplyCheck replyCheck) {
+        this(kind, target, body, replyCheck, null);
+    }
+
     ApiRequest(Kind kind, String target, @Nullable Object body) {
         this(kind, target, body, (reply, isAuthentic) -> isAuthentic);
+    }
+
+    ApiRequest withEmployer(@Nullable String newEmployer) {
+        return new ApiRequest(kind, target, body, replyCheck, newEmployer);
     }
 
     enum Kind {

@@ -16,6 +16,9 @@ public final class ClientOptions {
     @Nullable
     Path caFile;
 
+    @Nullable
+    String employer;
+
     Duration connectTimeout = Duration.ofSeconds(2);
     Duration requestTimeout = Duration.ofSeconds(20);
     Duration retryTimeout = Duration.ofSeconds(60);
@@ -45,6 +48,19 @@ public final class ClientOptions {
     public ClientOptions setCaFile(@Nullable Path caFile) {
         this.caFile = caFile;
         return this;
+    }
+
+    /** Names the employer for which every request acts. A credential with one employer needs none. */
+    public ClientOptions setEmployer(@Nullable String employer) {
+        this.employer = employer == null ? null : requireEmployer(employer);
+        return this;
+    }
+
+    static String requireEmployer(String employer) {
+        checkArgument(
+                employer.matches("[a-z0-9-]{1,15}"),
+                "employer must be 1 to 15 lower-case letters, digits or hyphens, was '%s'".formatted(employer));
+        return employer;
     }
 
     public ClientOptions setConnectTimeout(Duration connectTimeout) {

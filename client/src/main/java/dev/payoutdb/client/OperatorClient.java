@@ -24,9 +24,11 @@ import dev.payoutdb.client.model.TimeRange;
 import dev.payoutdb.client.model.UnexplainedReceipt;
 import java.io.InputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -483,6 +485,14 @@ public final class OperatorClient {
     /** Lists the pay runs in the order of their IDs: all, or those whose ID contains {@code search}, in any case. */
     public Listing<ListedPayRun> listPayRuns(@Nullable String search) {
         return createListing(ApiRequest.addParameter("/v1/pay-runs", "search", search), null, ListedPayRun.class);
+    }
+
+    /** Lists the pay runs whose pay time is in {@code range}, in that order. Any credential may list its employer's. */
+    public Listing<ListedPayRun> listPayRunsByTime(TimeRange range) {
+        String target = ApiRequest.addParameter(
+                "/v1/pay-runs", "pay_time_since", Objects.requireNonNullElse(range.since(), Instant.EPOCH));
+        return createListing(
+                ApiRequest.addParameter(target, "pay_time_before", range.before()), null, ListedPayRun.class);
     }
 
     private <T> Listing<T> createListing(String target, @Nullable Integer shard, Class<T> itemType) {

@@ -8,6 +8,19 @@ public final class PayoutdbClient implements AutoCloseable {
         executor = new RequestExecutor(options);
     }
 
+    private PayoutdbClient(RequestExecutor executor) {
+        this.executor = executor;
+    }
+
+    /** Returns a client that acts for {@code employer}. It shares this one's connections, so close only this one. This makes no request. */
+    public PayoutdbClient forEmployer(String employer) {
+        return new PayoutdbClient(new RequestExecutor(executor, ClientOptions.requireEmployer(employer)));
+    }
+
+    public EmployerClient createEmployerClient() {
+        return new EmployerClient(executor);
+    }
+
     /** Opens a session that has seen nothing. This makes no request. */
     public Session openSession() {
         return new Session(executor, new SessionTokens(), null);

@@ -25,6 +25,7 @@ final class RequestExecutor implements AutoCloseable {
     private final Transport transport;
     private final RetryPolicy retryPolicy;
     private final int batchSize;
+    private final @Nullable String employer;
     private final BiConsumer<Problem, Duration> failureListener;
 
     RequestExecutor(ClientOptions options) {
@@ -32,6 +33,16 @@ final class RequestExecutor implements AutoCloseable {
         retryPolicy = new RetryPolicy(options);
         batchSize = options.batchSize;
         failureListener = options.failureListener;
+        employer = options.employer;
+    }
+
+    /** Shares the connections and the retry budget of {@code parent}. */
+    RequestExecutor(RequestExecutor parent, String employer) {
+        transport = parent.transport;
+        retryPolicy = parent.retryPolicy;
+        batchSize = parent.batchSize;
+        failureListener = parent.failureListener;
+        this.employer = employer;
     }
 
     int getBatchSize() {
@@ -72,11 +83,13 @@ final class RequestExecutor implements AutoCloseable {
 
     /** Retries a GET until its reply begins. */
     InputStream openStream(String target) {
-        return retry(ApiRequest.Kind.READ, () -> transport.openStream(target));
+        return retry(
+                ApiRequest.Kind.READ,
+                () -> transport.openStream(new ApiRequest(ApiRequest.Kind.READ, target, null).withEmployer(employer)));
     }
 
     private Object executeWithRetries(ApiRequest request, SessionTokens tokens, JavaType type) {
-        return retry(request.kind(), () -> transport.<Object>send(request, tokens, type));
+        return retry(request.kind(), () -> transport.<Object>send(request.withEmployer(employer), tokens, type));
     }
 
     private <T> T retry(ApiRequest.Kind kind, Supplier<Transport.Reply<T>> attempt) {
@@ -175,7 +188,8 @@ final class RequestExecutor implements AutoCloseable {
     /** Makes one attempt, in halves if the body is too large. The reply always has a result for each item. */
     private <T> Transport.Reply<List<Result>> sendItems(
             List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
-        Transport.Reply<BatchResults> reply = transport.send(requestFactory.apply(items), tokens, RESULTS_TYPE);
+        Transport.Reply<BatchResults> reply =
+                transport.send(requestFactory.apply(items).withEmployer(employer), tokens, RESULTS_TYPE);
         Problem problem = reply.problem();
         if (problem == null) {
             List<Result> results = requireNonNull(reply.value()).results();

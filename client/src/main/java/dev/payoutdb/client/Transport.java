@@ -115,14 +115,14 @@ final class Transport implements AutoCloseable {
     }
 
     /** Sends a GET without a session, and returns the body of a successful reply as it arrives. */
-    Reply<InputStream> openStream(String target) {
+    Reply<InputStream> openStream(ApiRequest request) {
         String requestId = createRequestId();
         HttpResponse.BodyHandler<Object> handler = info -> info.statusCode() == 200
                         && isAuthentic(info.headers(), requestId)
                 ? HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofInputStream(), ReplyStream::new)
                 : HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofByteArray(), bytes -> bytes);
         return sendAttempt(
-                new ApiRequest(ApiRequest.Kind.READ, target, null),
+                request,
                 requestId,
                 List.of(),
                 handler,
@@ -221,6 +221,9 @@ final class Transport implements AutoCloseable {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(baseUrls.get(routerIndex) + request.target()))
                 .header("Authorization", authorization)
                 .header(REQUEST_ID_HEADER, requestId);
+        if (request.employer() != null) {
+            builder.header("Payoutdb-Employer", request.employer());
+        }
         if (!tokens.isEmpty()) {
             builder.header("Session-Token", String.join(",", tokens));
         }

@@ -5,6 +5,7 @@ import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.cli.support.Text;
+import dev.payoutdb.cli.support.TimeRangeOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.PayoutdbClient;
@@ -13,8 +14,11 @@ import dev.payoutdb.client.model.Attribution;
 import dev.payoutdb.client.model.CancellationGroup;
 import dev.payoutdb.client.model.PayRun;
 import dev.payoutdb.client.model.PayoutState;
+import dev.payoutdb.client.model.TimeRange;
 import dev.payoutdb.client.model.Total;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -138,8 +142,32 @@ public final class PayRunCommand {
         }
     }
 
-    @Command(name = "list", description = "List the run's payouts. With --owed, exits with 4 if there is one.")
-    static final class ListCommand extends RunCommand {
+    @Command(
+            name = "list",
+            description =
+                    "List the pay runs by pay time, or with ID that run's payouts. With --owed, exits with 4 if there is one.")
+    static final class ListCommand extends OperatorCommand {
+        @Parameters(paramLabel = "ID", arity = "0..1", description = "The pay run's ID.")
+        @Nullable
+        String payRunId;
+
+        @Option(
+                names = "--since",
+                paramLabel = "TIME",
+                converter = TimeRangeOptions.TimeConverter.class,
+                description =
+                        "Without ID: only runs paid at or after TIME. A date means its start in UTC. Default: the start of today, unless --before is given.")
+        @Nullable
+        Instant since;
+
+        @Option(
+                names = "--before",
+                paramLabel = "TIME",
+                converter = TimeRangeOptions.TimeConverter.class,
+                description = "Without ID: only runs paid before TIME.")
+        @Nullable
+        Instant before;
+
         @ArgGroup
         LineFilter filter = new LineFilter();
 
@@ -148,6 +176,17 @@ public final class PayRunCommand {
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
+            if (payRunId == null) {
+                checkUsage(!filter.onlyOwed && filter.state == null, "--owed and --state need the ID of a pay run");
+                checkUsage(
+                        since == null || before == null || since.isBefore(before),
+                        "--since must be earlier than --before");
+                TimeRange range = since == null && before == null
+                        ? new TimeRange(Instant.now().truncatedTo(ChronoUnit.DAYS), null)
+                        : new TimeRange(since, before);
+                return PayRunPrinter.printRuns(operator.listPayRunsByTime(range), list.getLimit(), terminal, json);
+            }
+            checkUsage(since == null && before == null, "--since and --before list pay runs, and take no ID");
             PayRunClient run = openExistingPayRun(client, payRunId);
             return list.printPayouts(
                     filter.onlyOwed ? run.listOwedPayouts() : run.listPayouts(filter.state),

@@ -16,13 +16,20 @@ final class PayoutListOptions {
             names = "--limit",
             paramLabel = "N",
             defaultValue = "100",
-            description = "The most payouts to show. Default: ${DEFAULT-VALUE}.")
+            description = "The most rows to show. Default: ${DEFAULT-VALUE}.")
     private int limit;
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
     record PayoutList(List<Payout> payouts, boolean truncated, List<Integer> unavailableShards) {}
+
+    int getLimit() {
+        if (limit < 1) {
+            throw new ParameterException(command.commandLine(), "--limit must be at least 1");
+        }
+        return limit;
+    }
 
     /** Prints a table and {@code nextStep}, or else {@code emptyMessage}. Returns the exit code, which is {@code foundExitCode} if there is a payout and no shard is missing. */
     int printPayouts(
@@ -32,12 +39,9 @@ final class PayoutListOptions {
             String emptyMessage,
             String nextStep,
             int foundExitCode) {
-        if (limit < 1) {
-            throw new ParameterException(command.commandLine(), "--limit must be at least 1");
-        }
         MissingShards missing = new MissingShards();
         List<Payout> payouts =
-                missing.streamAvailable(listing).limit(limit + 1L).toList();
+                missing.streamAvailable(listing).limit(getLimit() + 1L).toList();
         PayoutList result = new PayoutList(
                 payouts.subList(0, Math.min(limit, payouts.size())), payouts.size() > limit, missing.getShards());
         if (json) {

@@ -280,7 +280,8 @@ public final class PayCommand extends ClientCommand {
             if (options.isDryRun) {
                 return sender.printDryRun(file);
             }
-            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::clientToken))) {
+            // The file may have the payouts of several employers.
+            try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::operatorToken))) {
                 return sender.sendFile(file, client);
             }
         }

@@ -6,10 +6,12 @@ import com.google.common.base.Strings;
 import dev.payoutdb.client.PayFileClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.ControlTotal;
 import dev.payoutdb.client.model.Finding;
 import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.Employers;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,14 +29,16 @@ record RequestFileAdmission(PayoutdbClient client, boolean allowsRepeatedWages) 
         PayFileClient file;
     }
 
-    /** Returns the request's pay run, or the empty string. */
-    static String getGroup(PayoutRequest request) {
-        return Strings.nullToEmpty(request.payRunId());
+    /** The requests of one employer and pay run, which is empty for those without one. */
+    record Group(String employer, String payRunId) {}
+
+    static Group getGroup(PayoutRequest request) {
+        return new Group(Employers.parseEmployer(request.idempotencyKey()), Strings.nullToEmpty(request.payRunId()));
     }
 
     /** Returns the first finding of each group that is refused. */
-    Map<String, Finding> admitRuns(RequestFile requests, int batchSize) throws IOException {
-        Map<String, Upload> uploads = new LinkedHashMap<>();
+    Map<Group, Finding> admitRuns(RequestFile requests, int batchSize) throws IOException {
+        Map<Group, Upload> uploads = new LinkedHashMap<>();
         for (List<PayoutRequest> batch = requests.readRequests(batchSize);
                 !batch.isEmpty();
                 batch = requests.readRequests(batchSize)) {
@@ -48,7 +52,7 @@ record RequestFileAdmission(PayoutdbClient client, boolean allowsRepeatedWages) 
                     .collect(Collectors.groupingBy(RequestFileAdmission::getGroup))
                     .forEach((group, rows) -> addRows(group, requireNonNull(uploads.get(group)), rows));
         }
-        Map<String, Finding> findingsByGroup = new LinkedHashMap<>();
+        Map<Group, Finding> findingsByGroup = new LinkedHashMap<>();
         uploads.forEach((group, upload) -> {
             PayFileClient file = requireNonNull(upload.file);
             try {
@@ -61,25 +65,35 @@ record RequestFileAdmission(PayoutdbClient client, boolean allowsRepeatedWages) 
         return findingsByGroup;
     }
 
-    private void addRows(String group, Upload upload, List<PayoutRequest> rows) {
+    private void addRows(Group group, Upload upload, List<PayoutRequest> rows) {
         if (upload.file == null) {
             upload.file = declareFile(group, upload.totalCount);
         }
-        upload.file.addRows(upload.uploadedCount, rows);
+        upload.file.addRows(
+                upload.uploadedCount,
+                rows.stream().map(row -> row.mapIds(Employers::toLocalId)).toList());
         upload.uploadedCount += rows.size();
     }
 
     /** The rows may be only a part of their run, so their count is stated as a control total only if the cluster requires one. */
-    private PayFileClient declareFile(String group, long rowCount) {
+    private PayFileClient declareFile(Group group, long rowCount) {
         PayFileRequest request = new PayFileRequest(
-                Strings.emptyToNull(group), null, null, List.of(), true, allowsRepeatedWages, true, null);
+                Strings.emptyToNull(Employers.toLocalId(group.payRunId())),
+                null,
+                null,
+                List.of(),
+                true,
+                allowsRepeatedWages,
+                true,
+                null);
+        Session session = client.forEmployer(group.employer()).openSession();
         try {
-            return client.openSession().declarePayFile(request);
+            return session.declarePayFile(request);
         } catch (PayoutdbException.InvalidRequestException error) {
             if (!"control_total".equals(error.getProblem().field())) {
                 throw error;
             }
-            return client.openSession().declarePayFile(request.withControlTotal(new ControlTotal(rowCount, null)));
+            return session.declarePayFile(request.withControlTotal(new ControlTotal(rowCount, null)));
         }
     }
 }

@@ -64,7 +64,7 @@ final class RequestFileSender {
 
     int sendFile(RequestFile file, PayoutdbClient client) throws IOException {
         RequestFileAdmission admission = new RequestFileAdmission(client, options.allowsRepeatedWages);
-        Map<String, Finding> findingsByRun = admission.admitRuns(file, BATCH_SIZE);
+        Map<RequestFileAdmission.Group, Finding> findingsByRun = admission.admitRuns(file, BATCH_SIZE);
         findingsByRun.values().stream()
                 .limit(MAX_PRINTED_FAILURES)
                 .forEach(finding -> terminal.printNote("error: " + finding.detail()));

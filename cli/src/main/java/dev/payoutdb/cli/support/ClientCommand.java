@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.model.Problem;
+import dev.payoutdb.core.payout.Employers;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
@@ -28,6 +30,18 @@ import picocli.CommandLine.Spec;
 public abstract class ClientCommand implements Callable<Integer> {
     private static final String TOKEN_VARIABLE = "PAYOUTDB_TOKEN";
     private static final int SHORT_RETRY_TIMEOUT_SECONDS = 10;
+    private static final Set<String> EMPLOYER_COMMANDS = Set.of(
+            "pay",
+            "pay-run",
+            "payout",
+            "cancel",
+            "reissue",
+            "write-off",
+            "changes",
+            "export",
+            "uncertain",
+            "conflict",
+            "rejected");
 
     @Option(names = "--json", description = "Print JSON instead of tables.")
     protected boolean json;
@@ -45,6 +59,13 @@ public abstract class ClientCommand implements Callable<Integer> {
             description =
                     "Use these routers, nearest first. The token is $PAYOUTDB_TOKEN or --token-file. Default: $PAYOUTDB_URL.")
     private List<URI> urls = new ArrayList<>();
+
+    @Option(
+            names = "--employer",
+            paramLabel = "ID",
+            description =
+                    "Act for this employer, with its keys, accounts and pay runs. Default: the credential's employer.")
+    private @Nullable String employer;
 
     @Option(names = "--token-file", paramLabel = "F", description = "Read the bearer token from this file.")
     private @Nullable Path tokenFile;
@@ -133,6 +154,11 @@ public abstract class ClientCommand implements Callable<Integer> {
     /** Returns the client's options. {@code localToken} selects the credential of a local cluster. */
     protected final ClientOptions createClientOptions(Function<LocalClusterAccess, String> localToken)
             throws IOException {
+        String commandName = Splitter.on(' ').splitToList(spec.qualifiedName()).get(1);
+        checkUsage(
+                employer == null || EMPLOYER_COMMANDS.contains(commandName),
+                "--employer does not apply to %s, which concerns all employers".formatted(commandName));
+        checkUsage(employer == null || Employers.isValidName(employer), "--employer " + Employers.NAME_RULE);
         LocalClusterAccess cluster = readClusterFile();
         List<URI> routerUrls = urls;
         if (cluster != null) {
@@ -146,10 +172,11 @@ public abstract class ClientCommand implements Callable<Integer> {
                     .toList();
         }
         String token = cluster != null && tokenFile == null
-                ? localToken.apply(cluster)
+                ? (employer == null ? localToken.apply(cluster) : cluster.operatorToken())
                 : readToken(tokenFile, "--token-file", TOKEN_VARIABLE);
         return configureRetries(new ClientOptions(routerUrls, token))
                 .setCaFile(caFile)
+                .setEmployer(employer)
                 .setRequestTimeout(Duration.ofSeconds(isLongRunning() ? 30 : 8));
     }
 

@@ -45,7 +45,7 @@ public final class TimeRangeOptions {
         }
     }
 
-    static final class TimeConverter implements ITypeConverter<Instant> {
+    public static final class TimeConverter implements ITypeConverter<Instant> {
         @Override
         public Instant convert(String value) {
             String text = value.strip().replace(' ', 'T');

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PayRun(
         String payRunId,
+        String employer,
         boolean settled,
         boolean fullyPaid,
         @Nullable String controlTotal,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,21 @@ public record PayoutRequest(
                 replaces,
                 payRunId,
                 null);
+    }
+
+    /** Returns this request with {@code mapper} applied to its keys, its account ID and its run ID. */
+    public PayoutRequest mapIds(UnaryOperator<String> mapper) {
+        return new PayoutRequest(
+                mapper.apply(idempotencyKey),
+                mapper.apply(accountId),
+                amountMinor,
+                currency,
+                destination,
+                reference,
+                metadata,
+                replaces == null ? null : mapper.apply(replaces),
+                payRunId == null ? null : mapper.apply(payRunId),
+                split);
     }
 
     public PayoutRequest withSplit(@Nullable String newSplit) {

@@ -10,11 +10,11 @@ public final class Employers {
     /** The employer of a request that names none, and of all data from before release 0.7.0. */
     public static final String DEFAULT = "default";
 
-    public static final int MAX_NAME_LENGTH = 15;
+    public static final String MARKER = "e7q2xk9-";
+    public static final String NAME_RULE = "must be 1 to 15 lower-case letters, digits or hyphens";
 
-    private static final String MARKER = "e7q2xk9-";
     private static final char SEPARATOR = '.';
-    private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,%d}".formatted(MAX_NAME_LENGTH));
+    private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,15}");
 
     private Employers() {}
 
@@ -36,6 +36,11 @@ public final class Employers {
     public static String parseEmployer(String storedId) {
         int separatorIndex = findSeparator(storedId);
         return separatorIndex < 0 ? DEFAULT : storedId.substring(MARKER.length(), separatorIndex);
+    }
+
+    /** Returns whether {@code storedId} is of {@code employer}, or that is empty. */
+    public static boolean matchesFilter(String storedId, String employer) {
+        return employer.isEmpty() || parseEmployer(storedId).equals(employer);
     }
 
     /** Returns {@code storedId} as its employer writes it. */

@@ -77,6 +77,7 @@ public record ListingPlan(List<Index> indexes) {
         return matches(filter, payout.getState(), payout.getGapStatus())
                 && (filter.getPayRunId().isEmpty()
                         || filter.getPayRunId().equals(payout.getEvidence().getPayRunId()))
+                && Employers.matchesFilter(payout.getEvidence().getIdempotencyKey(), filter.getEmployer())
                 && payout.getCreatedAtMs() >= filter.getCreatedSinceMs()
                 && payout.getCreatedAtMs() < getCreatedBeforeMs(filter)
                 && (!filter.getOwed() || PayoutOutcomes.isOwed(payout))

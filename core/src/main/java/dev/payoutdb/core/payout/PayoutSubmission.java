@@ -19,6 +19,10 @@ public record PayoutSubmission(PayoutRequest request, String payRunId, String su
         return new PayoutSubmission(request.toBuilder().setReplaces(replacedKey).build(), payRunId, submittedBy, split);
     }
 
+    public PayoutSubmission withRequest(PayoutRequest newRequest, String newPayRunId) {
+        return new PayoutSubmission(newRequest, newPayRunId, submittedBy, split);
+    }
+
     public static PayoutSubmission createUnlabelled(PayoutRequest request) {
         return new PayoutSubmission(request, "", "");
     }

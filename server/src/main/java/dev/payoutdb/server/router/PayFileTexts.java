@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.PayFileFinding;
 import dev.payoutdb.core.proto.PayFileId;
 import java.util.HexFormat;
@@ -14,13 +15,16 @@ public final class PayFileTexts {
     private PayFileTexts() {}
 
     public static String formatFileId(PayFileId id) {
-        return id.getNumber() + "-" + HexFormat.of().toHexDigits(id.getNonce());
+        return (id.getEmployer().isEmpty() ? "" : Employers.getPrefix(id.getEmployer())) + id.getNumber() + "-"
+                + HexFormat.of().toHexDigits(id.getNonce());
     }
 
     public static Optional<PayFileId> parseFileId(String text) {
-        return Optional.of(FILE_ID.matcher(text))
+        String employer = Employers.parseEmployer(text);
+        return Optional.of(FILE_ID.matcher(Employers.toLocalId(text)))
                 .filter(Matcher::matches)
                 .map(match -> PayFileId.newBuilder()
+                        .setEmployer(employer.equals(Employers.DEFAULT) ? "" : employer)
                         .setNumber(Long.parseLong(match.group(1)))
                         .setNonce(HexFormat.fromHexDigitsToLong(match.group(2)))
                         .build());

@@ -53,11 +53,12 @@ public final class CredentialFile {
 
     /** Adds a credential, creating the file if necessary, and returns its bearer token, which is stored nowhere. */
     public String add(String name, Role role) throws IOException {
-        return addToAll(List.of(this), name, role);
+        return addToAll(List.of(this), name, role, List.of());
     }
 
     /** Adds one credential to each of {@code files}, and returns its bearer token. */
-    public static String addToAll(List<CredentialFile> files, String name, Role role) throws IOException {
+    public static String addToAll(List<CredentialFile> files, String name, Role role, List<String> employers)
+            throws IOException {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = "pdb_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
@@ -65,7 +66,8 @@ public final class CredentialFile {
                 name,
                 role,
                 Hashing.sha256().hashString(token, StandardCharsets.US_ASCII).toString(),
-                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+                employers);
         for (CredentialFile file : files) {
             file.updateContent(content -> {
                 List<Credential> credentials = content.credentials();
@@ -123,7 +125,8 @@ public final class CredentialFile {
                         entry.required("name").asText(),
                         Role.parse(entry.required("role").asText()),
                         entry.required("token_sha256").asText(),
-                        entry.required("created_at").asText()));
+                        entry.required("created_at").asText(),
+                        readEmployers(entry)));
             }
             List<String> revokedTokenHashes = new ArrayList<>();
             root.path("revoked_token_sha256")
@@ -133,6 +136,15 @@ public final class CredentialFile {
         } catch (JacksonException | IllegalArgumentException e) {
             throw new IOException("%s is not a valid credential file: %s".formatted(path, e.getMessage()), e);
         }
+    }
+
+    /** A malformed list must not read as none, which may permit more. */
+    private static List<String> readEmployers(JsonNode entry) {
+        JsonNode employers = entry.path("employers");
+        checkArgument(
+                employers.isMissingNode() || (employers.isArray() && !employers.isEmpty()),
+                "employers must be an array of at least 1 employer");
+        return employers.valueStream().map(JsonNode::asText).toList();
     }
 
     /** Holds a file lock, so that a concurrent {@link #add} cannot undo a {@link #revoke}. */
@@ -157,11 +169,14 @@ public final class CredentialFile {
         ArrayNode entries = root.putArray("credentials");
         content.revokedTokenHashes().forEach(root.putArray("revoked_token_sha256")::add);
         for (Credential credential : content.credentials()) {
-            entries.addObject()
+            ObjectNode entry = entries.addObject()
                     .put("name", credential.name())
                     .put("role", credential.role().getLabel())
                     .put("token_sha256", credential.tokenSha256())
                     .put("created_at", credential.createdAt());
+            if (!credential.employers().isEmpty()) {
+                credential.employers().forEach(entry.putArray("employers")::add);
+            }
         }
         DurableFiles.writePrivateFile(path, root.toPrettyString() + "\n");
     }

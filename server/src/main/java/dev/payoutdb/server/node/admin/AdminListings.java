@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.payoutdb.core.Epoch;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.ListingPlan;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
@@ -83,7 +84,11 @@ public final class AdminListings {
             entries =
                     state.getChanges().scanChanges(findSurvivingIndex(changes), getCandidateCount(changes.getLimit()));
         }
-        return entries.stream().map(IndexEntry::idempotencyKey).toList();
+        String employer = request.hasListPayouts() ? payouts.getEmployer() : changes.getEmployer();
+        return entries.stream()
+                .map(IndexEntry::idempotencyKey)
+                .filter(key -> Employers.matchesFilter(key, employer))
+                .toList();
     }
 
     private void listUnexplainedReceipts(UnexplainedReceiptListing listing, AdminReply.Builder reply) {
@@ -141,6 +146,9 @@ public final class AdminListings {
         long byteCount = 0;
         for (IndexEntry entry : scanCandidates(listing, ledger, position, getCandidateCount(limit))) {
             position = entry.position();
+            if (!Employers.matchesFilter(entry.idempotencyKey(), listing.getEmployer())) {
+                continue;
+            }
             StoredPayout payout = state.getPayout(entry.idempotencyKey());
             long listedPosition = ledger == null
                     ? payout.getCommitPosition()
@@ -230,6 +238,9 @@ public final class AdminListings {
         long byteCount = 0;
         for (IndexEntry entry : state.getChanges().scanChanges(index, getCandidateCount(listing.getLimit()))) {
             index = entry.position();
+            if (!Employers.matchesFilter(entry.idempotencyKey(), listing.getEmployer())) {
+                continue;
+            }
             StoredPayout payout = state.getPayout(entry.idempotencyKey());
             if (ChangeIndex.isCurrent(entry, payout)) {
                 reply.addPayouts(payout).addPayoutPositions(index);

@@ -1,7 +1,6 @@
 package dev.payoutdb.server.node.admin;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.PayRunListing;
 import dev.payoutdb.core.proto.PayRunPage;
@@ -11,6 +10,7 @@ import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.payrun.PayRunTable;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Lists this shard's parts of the pay runs, by ID. One page does a bounded amount of work. */
 final class PayRunLister {
@@ -27,23 +27,52 @@ final class PayRunLister {
 
     private static PayRunPage.Builder readPage(PayRunTable runs, PayRunListing listing) {
         PayRunPage.Builder page = PayRunPage.newBuilder();
+        if (listing.hasNamedRuns()) {
+            listing.getNamedRuns().getPayRunIdsList().forEach(payRunId -> addPart(runs, payRunId, page));
+            return page;
+        }
         int limit = Math.clamp(listing.getLimit(), 1, MAX_PAGE_RUNS);
         String search = listing.getSearch().toLowerCase(Locale.ROOT);
-        List<String> payRunIds = runs.scanPayRunIds(listing.getAfterPayRunId(), MAX_SCANNED_RUNS + 1);
+        List<String> payRunIds = scanIds(runs, listing.getEmployer(), listing.getAfterPayRunId());
         for (int index = 0; index < payRunIds.size(); index++) {
             if (index == MAX_SCANNED_RUNS || page.getPartsCount() == limit) {
                 return page.setNextAfterPayRunId(payRunIds.get(index - 1));
             }
             String payRunId = payRunIds.get(index);
-            if (payRunId.toLowerCase(Locale.ROOT).contains(search)) {
-                StoredPayRun run = requireNonNull(runs.findPayRun(payRunId));
-                page.addPartsBuilder()
-                        .setPayRunId(payRunId)
-                        .addAllTotals(run.getTotalsList())
-                        .addAllOwedTotals(run.getOwedTotalsList())
-                        .setCancelled(run.hasCancelledBy());
+            String shownId = listing.getEmployer().isEmpty() ? payRunId : Employers.toLocalId(payRunId);
+            if (shownId.toLowerCase(Locale.ROOT).contains(search)) {
+                addPart(runs, payRunId, page);
             }
         }
         return page;
+    }
+
+    /** Returns only IDs of {@code employer}, unless that is empty, so that no cursor has another employer's. */
+    private static List<String> scanIds(PayRunTable runs, String employer, String afterId) {
+        int limit = MAX_SCANNED_RUNS + 1;
+        if (!employer.equals(Employers.DEFAULT)) {
+            String prefix = employer.isEmpty() ? "" : Employers.getPrefix(employer);
+            return runs.scanPayRunIds(prefix, afterId.startsWith(prefix) ? afterId : "", limit);
+        }
+        // The other employers' IDs are one range amid these. No name has a character that sorts after "z".
+        List<String> payRunIds = runs.scanPayRunIds("", afterId, limit);
+        List<String> ownIds = payRunIds.stream()
+                .takeWhile(payRunId -> Employers.matchesFilter(payRunId, employer))
+                .toList();
+        return ownIds.size() == payRunIds.size()
+                ? ownIds
+                : Stream.concat(ownIds.stream(), runs.scanPayRunIds("", Employers.MARKER + "{", limit).stream())
+                        .toList();
+    }
+
+    private static void addPart(PayRunTable runs, String payRunId, PayRunPage.Builder page) {
+        StoredPayRun run = runs.findPayRun(payRunId);
+        if (run != null) {
+            page.addPartsBuilder()
+                    .setPayRunId(payRunId)
+                    .addAllTotals(run.getTotalsList())
+                    .addAllOwedTotals(run.getOwedTotalsList())
+                    .setCancelled(run.hasCancelledBy());
+        }
     }
 }

@@ -204,7 +204,8 @@ public final class WageServer {
 
     /** Lists the runs of which a scan of the recent payouts does not tell everything. */
     private void addRuns(WageQuery.RunScan scan, int homeShard, WageReply.Builder reply) {
-        List<String> payRunIds = state.getPayRuns().scanPayRunIds(scan.getAfterPayRunId(), WageClaims.PAGE_ROW_COUNT);
+        List<String> payRunIds =
+                state.getPayRuns().scanPayRunIds("", scan.getAfterPayRunId(), WageClaims.PAGE_ROW_COUNT);
         for (String payRunId : payRunIds) {
             if (!hasHome(payRunId, homeShard)) {
                 continue;

@@ -21,6 +21,7 @@ import dev.payoutdb.server.router.api.operator.BackupEndpoint;
 import dev.payoutdb.server.router.api.operator.CancellationEndpoints;
 import dev.payoutdb.server.router.api.operator.ChangeFeedEndpoint;
 import dev.payoutdb.server.router.api.operator.ClusterEndpoints;
+import dev.payoutdb.server.router.api.operator.EmployerEndpoints;
 import dev.payoutdb.server.router.api.operator.ExportEndpoints;
 import dev.payoutdb.server.router.api.operator.IncidentIndex;
 import dev.payoutdb.server.router.api.operator.IncidentPayRunEndpoint;
@@ -76,6 +77,7 @@ final class Routes {
         table.addReissueRoutes(new ReissueEndpoints(client, router));
         table.addPayRunRoutes(new PayRunEndpoints(client));
         table.addPayFileRoutes(new PayFileEndpoints(client));
+        table.addEmployerRoutes(new EmployerEndpoints(client));
         table.addManifestRoutes(new ManifestEndpoints(client));
         table.addGet(
                 "/v1/payout-changes",
@@ -87,9 +89,11 @@ final class Routes {
                 LIMIT);
         table.addGet(
                 "/v1/pay-runs",
-                OPERATOR_READ,
+                CLIENT_READ,
                 new PayRunListEndpoint(client)::listPayRuns,
                 "search",
+                "pay_time_since",
+                "pay_time_before",
                 PARTIAL,
                 CURSOR,
                 LIMIT);
@@ -180,7 +184,7 @@ final class Routes {
                 LIMIT);
         addGet(
                 "/v1/payouts",
-                OPERATOR_READ,
+                Access.SCOPED_OPERATOR_READ,
                 endpoints::listPayouts,
                 "rejected",
                 "pay_run_id",
@@ -222,7 +226,7 @@ final class Routes {
     private void addExportRoutes(ExportEndpoints endpoints) {
         addGet(
                 "/v1/payout-export",
-                OPERATOR_READ,
+                Access.SCOPED_OPERATOR_READ,
                 endpoints::exportPayouts,
                 "pay_run_id",
                 "owed",
@@ -254,15 +258,18 @@ final class Routes {
     }
 
     private void addResolutionRoutes(ResolutionEndpoints endpoints) {
-        addPost("/v1/payouts/{idempotency_key}/resolve", OPERATOR_WRITE, endpoints::resolvePayout);
-        addPost("/v1/payout-resolutions", OPERATOR_WRITE, endpoints::resolvePayouts);
-        addPost("/v1/payouts/{idempotency_key}/settle-conflict", OPERATOR_WRITE, endpoints::settleConflict);
+        addPost("/v1/payouts/{idempotency_key}/resolve", Access.SCOPED_OPERATOR_WRITE, endpoints::resolvePayout);
+        addPost("/v1/payout-resolutions", Access.SCOPED_OPERATOR_WRITE, endpoints::resolvePayouts);
+        addPost(
+                "/v1/payouts/{idempotency_key}/settle-conflict",
+                Access.SCOPED_OPERATOR_WRITE,
+                endpoints::settleConflict);
     }
 
     private void addCancellationRoutes(CancellationEndpoints endpoints) {
         addPost("/v1/payouts/{idempotency_key}/cancel", CLIENT_WRITE, endpoints::cancelPayout);
         addPost("/v1/payout-cancellations", CLIENT_WRITE, endpoints::cancelPayouts);
-        addPost("/v1/payout-write-offs", OPERATOR_WRITE, endpoints::writeOffPayouts);
+        addPost("/v1/payout-write-offs", Access.SCOPED_OPERATOR_WRITE, endpoints::writeOffPayouts);
     }
 
     private void addReissueRoutes(ReissueEndpoints endpoints) {
@@ -281,6 +288,12 @@ final class Routes {
         addPost("/v1/pay-files/{pay_file_id}/rows", CLIENT_WRITE, endpoints::addRows);
         addPost("/v1/pay-files/{pay_file_id}/seal", CLIENT_WRITE, endpoints::sealFile);
         addGet("/v1/pay-files/{pay_file_id}/findings", CLIENT_READ, endpoints::listFindings, CURSOR, LIMIT);
+    }
+
+    private void addEmployerRoutes(EmployerEndpoints endpoints) {
+        addGet("/v1/employers", OPERATOR_READ, endpoints::listEmployers, PARTIAL, CURSOR, LIMIT);
+        addGet("/v1/employers/{employer}", Access.AUTHENTICATED, endpoints::getEmployer);
+        addPost("/v1/employers/{employer}", OPERATOR_WRITE, endpoints::putEmployer);
     }
 
     private void addManifestRoutes(ManifestEndpoints endpoints) {
@@ -314,7 +327,7 @@ final class Routes {
                 OPERATOR_WRITE,
                 exchange -> endpoints.declareSite(exchange, false));
         addGet("/v1/router-statistics", OPERATOR_READ, endpoints::getRouterStatistics);
-        addGet("/v1/credential", CLIENT_READ, endpoints::getCredential);
+        addGet("/v1/credential", Access.AUTHENTICATED, endpoints::getCredential);
     }
 
     private void addGet(String path, Access access, Continuation<Exchange> handler, String... queryParameters) {

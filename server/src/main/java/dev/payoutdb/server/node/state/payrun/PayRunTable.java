@@ -231,8 +231,8 @@ public final class PayRunTable {
     }
 
     /** Returns the next IDs in the order of their bytes, and none only at the end. */
-    public List<String> scanPayRunIds(String afterPayRunId, int limit) {
-        return runs.scanKeys("", afterPayRunId, limit);
+    public List<String> scanPayRunIds(String prefix, String afterPayRunId, int limit) {
+        return runs.scanKeys(prefix, afterPayRunId, limit);
     }
 
     /** Returns the run's next payouts by commit position: at most {@code limit}, and none only at the end. */

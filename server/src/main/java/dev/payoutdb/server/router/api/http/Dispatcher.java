@@ -10,6 +10,7 @@ import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.security.Authenticator;
 import dev.payoutdb.server.security.Credential;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.util.AsciiString;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one event loop's requests through routing, authentication and authorization to their handlers. */
 public final class Dispatcher {
+    private static final AsciiString EMPLOYER = AsciiString.cached(EmployerScope.HEADER);
+
     private final Environment environment;
     private final List<Route> routes;
     private final Authenticator authenticator;
@@ -117,9 +120,26 @@ public final class Dispatcher {
         decodeToken(exchange);
         exchange.admit(
                 credential,
+                selectScope(request, route, credential),
                 () -> authenticateRequest(request),
                 Query.parse(request.query(), route.getQueryParameters()));
         route.getHandler().accept(exchange);
+    }
+
+    private static EmployerScope selectScope(HttpServerRequest request, Route route, Credential credential) {
+        if (route.getAccess().isClusterWide() && !credential.isClusterWide()) {
+            throw new Problem(
+                    ProblemCode.FORBIDDEN,
+                    "A credential of an employer may not call %s %s.".formatted(route.getMethod(), route.getPath()));
+        }
+        if (route.getAccess() == Route.Access.OPERATOR_WRITE
+                && request.headers().contains(EMPLOYER)) {
+            throw Problem.createInvalidField(
+                    "employer", "must not be named, because this operation concerns all employers");
+        }
+        return route.getAccess().isClusterWide() || route.getAccess() == Route.Access.AUTHENTICATED
+                ? EmployerScope.CLUSTER
+                : EmployerScope.select(credential, request.headers().getAll(EMPLOYER));
     }
 
     private Credential authenticateRequest(HttpServerRequest request) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.json.PayoutJson;
-import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.runtime.Cancellable;
@@ -60,6 +59,7 @@ public final class Exchange {
     private @Nullable String undecodedToken;
 
     private Query query = Query.EMPTY;
+    private EmployerScope scope = EmployerScope.CLUSTER;
     private String servedBy = "";
     private long reservedBytes;
     private @Nullable Cancellable bufferTimeout;
@@ -106,10 +106,11 @@ public final class Exchange {
      *
      * @param repeatedCheck throws a {@link Problem} if the credential is no longer valid
      */
-    void admit(Credential admittedCredential, Runnable repeatedCheck, Query parsedQuery) {
+    void admit(Credential admittedCredential, EmployerScope selectedScope, Runnable repeatedCheck, Query parsedQuery) {
         credentialCheck = repeatedCheck;
         credential = admittedCredential;
         query = parsedQuery;
+        scope = selectedScope;
     }
 
     public HttpServerRequest getRequest() {
@@ -122,7 +123,11 @@ public final class Exchange {
 
     /** Returns the employer for which the request acts. */
     public String getEmployer() {
-        return Employers.DEFAULT;
+        return scope.getActingEmployer();
+    }
+
+    public EmployerScope getScope() {
+        return scope;
     }
 
     public Query getQuery() {
@@ -317,11 +322,11 @@ public final class Exchange {
         } else if (status == 401) {
             response.putHeader("WWW-Authenticate", "Bearer");
         }
-        send(status, PROBLEM_JSON, BufferOutput.serialize(json -> problem.write(json, isWrite())));
+        send(status, PROBLEM_JSON, BufferOutput.serialize(json -> problem.write(scope.wrapGenerator(json), isWrite())));
     }
 
     public void reply(int status, Content content) {
-        send(status, JSON, BufferOutput.serialize(content));
+        send(status, JSON, BufferOutput.serialize(json -> content.write(scope.wrapGenerator(json))));
     }
 
     /** Replies 200 with an object that has {@code fields}. */
@@ -345,7 +350,7 @@ public final class Exchange {
         }
         startStream(JSON);
         BufferOutput output = new BufferOutput();
-        JsonGenerator json = PayoutJson.FACTORY.createGenerator(output);
+        JsonGenerator json = scope.wrapGenerator(PayoutJson.FACTORY.createGenerator(output));
         json.writeStartObject();
         json.writeArrayFieldStart(name);
         writeSlice(json, output, items.iterator(), writer, otherFields);

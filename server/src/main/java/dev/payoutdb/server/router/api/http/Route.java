@@ -23,8 +23,13 @@ public final class Route {
     public enum Access {
         /** Files that contain no data. */
         PUBLIC,
+        /** Any credential, for no particular employer. */
+        AUTHENTICATED,
         CLIENT_READ,
         CLIENT_WRITE,
+        /** As {@link #OPERATOR_READ} and {@link #OPERATOR_WRITE}, within the request's {@link EmployerScope}. */
+        SCOPED_OPERATOR_READ,
+        SCOPED_OPERATOR_WRITE,
         OPERATOR_READ,
         OPERATOR_WRITE,
         /** A read with whole account numbers. */
@@ -33,16 +38,21 @@ public final class Route {
 
         boolean permits(Role role) {
             return switch (this) {
-                case PUBLIC, CLIENT_READ -> true;
+                case PUBLIC, AUTHENTICATED, CLIENT_READ -> true;
                 case CLIENT_WRITE -> role == Role.CLIENT || role == Role.OPERATOR;
-                case OPERATOR_READ -> role != Role.CLIENT && role != Role.APPROVER;
-                case OPERATOR_WRITE, OPERATOR_EXPORT -> role == Role.OPERATOR;
+                case OPERATOR_READ, SCOPED_OPERATOR_READ -> role != Role.CLIENT && role != Role.APPROVER;
+                case OPERATOR_WRITE, SCOPED_OPERATOR_WRITE, OPERATOR_EXPORT -> role == Role.OPERATOR;
                 case BACKUP -> role == Role.BACKUP;
             };
         }
 
+        /** Returns whether the operation concerns all employers, whichever one the request names. */
+        boolean isClusterWide() {
+            return this == OPERATOR_READ || this == OPERATOR_WRITE || this == OPERATOR_EXPORT || this == BACKUP;
+        }
+
         boolean isWrite() {
-            return this == CLIENT_WRITE || this == OPERATOR_WRITE;
+            return this == CLIENT_WRITE || this == OPERATOR_WRITE || this == SCOPED_OPERATOR_WRITE;
         }
     }
 

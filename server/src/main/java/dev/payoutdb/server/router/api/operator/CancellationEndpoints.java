@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.server.router.Router;
@@ -18,8 +19,8 @@ public final class CancellationEndpoints {
         this.router = router;
     }
 
-    public void cancelPayout(Exchange exchange) {
-        String key = exchange.getPathParameter("idempotency_key");
+    public void cancelPayout(Exchange exchange) throws InvalidPayoutException {
+        String key = exchange.getScope().readKey("idempotency_key", exchange.getPathParameter("idempotency_key"));
         OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, List.of("account_id", "reason"), request -> {
             PayoutActionBatch batch = new PayoutActionBatch(client, router, exchange);
             batch.addAction(
@@ -46,7 +47,7 @@ public final class CancellationEndpoints {
                 exchange, ApiLimits.MAX_BATCH_BODY_BYTES, List.of("idempotency_keys", "reason"), request -> {
                     Attribution attribution = request.getAttribution(exchange);
                     PayoutActionBatch batch = new PayoutActionBatch(client, router, exchange);
-                    for (String key : request.getIdempotencyKeys()) {
+                    for (String key : request.getIdempotencyKeys(exchange.getScope())) {
                         batch.addAction(
                                 key,
                                 request,

@@ -44,7 +44,8 @@ public final class ChangeFeedEndpoint {
                 .filter(shard -> shard == shardFilter.orElse(shard))
                 .boxed()
                 .toList();
-        ChangeCursor cursor = new ChangeCursor(client.getTopology().getClusterId(), shards);
+        ChangeCursor cursor = new ChangeCursor(
+                client.getTopology().getClusterId() + exchange.getScope().getCursorSuffix(), shards);
         String cursorText = query.getString("cursor");
         Optional<Start> start = query.getEnum("start", List.of(Start.BEGINNING, Start.NOW));
         if (cursorText != null) {
@@ -69,6 +70,7 @@ public final class ChangeFeedEndpoint {
                         .setEpoch(after.epoch().number())
                         .setEpochId(after.epoch().id())
                         .setAfterIndex(after.index())
+                        .setEmployer(exchange.getScope().employer())
                         .setLimit(limit))
                 .build();
         return client.sendInSession(exchange, shard, request, limit == 0 ? AdminClient.TIMEOUT_MS : TIMEOUT_MS)

@@ -92,6 +92,7 @@ public final class ClusterEndpoints {
         exchange.replyObject(json -> {
             json.writeStringField("name", exchange.getCredential().name());
             json.writeStringField("role", exchange.getCredential().role().getLabel());
+            JsonValues.writeStrings(json, "employers", exchange.getCredential().employers());
         });
     }
 

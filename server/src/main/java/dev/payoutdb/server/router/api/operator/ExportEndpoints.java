@@ -43,7 +43,7 @@ public final class ExportEndpoints {
         OptionalLong shardFilter =
                 exchange.getQuery().getLong("shard", 0, client.getTopology().getShardCount() - 1);
         List<Integer> shards = shardFilter.isPresent() ? List.of((int) shardFilter.getAsLong()) : listAllShards();
-        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        PayoutListing filter = ListEndpoints.parseFilter(exchange).build();
         String note = "payouts of " + (shardFilter.isPresent() ? "shard " + shards.getFirst() : "all shards");
         exchange.continueAfter(
                 readLedgers(exchange, shards).map(ledgers -> requireRebuiltClaims(ledgers, filter)),
@@ -77,12 +77,12 @@ public final class ExportEndpoints {
     }
 
     public void exportLedger(Exchange exchange) {
-        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        PayoutListing filter = ListEndpoints.parseFilter(exchange).build();
         exchange.continueAfter(selectLedger(exchange), ledgers -> exportEntries(exchange, filter, ledgers));
     }
 
     public void exportIncident(Exchange exchange) {
-        PayoutListing filter = ListEndpoints.parseFilter(exchange.getQuery()).build();
+        PayoutListing filter = ListEndpoints.parseFilter(exchange).build();
         exchange.continueAfter(selectIncident(exchange), ledgers -> exportEntries(exchange, filter, ledgers));
     }
 
@@ -189,6 +189,9 @@ public final class ExportEndpoints {
         if (filter.getState() != PayoutState.PAYOUT_STATE_UNSPECIFIED) {
             notes.add("only state " + JsonValues.getLabel(filter.getState()));
         }
+        if (!filter.getEmployer().isEmpty()) {
+            notes.add("only employer " + filter.getEmployer());
+        }
         if (filter.getOwed()) {
             notes.add("only payouts that are owed");
         }
@@ -211,8 +214,8 @@ public final class ExportEndpoints {
         PayoutExport.Format format = exchange.getQuery()
                 .getEnum("format", List.of(PayoutExport.Format.values()))
                 .orElse(PayoutExport.Format.CSV);
-        PayoutExport export =
-                new PayoutExport(format, notes, client.getTopology().getShardMap());
+        PayoutExport export = new PayoutExport(
+                format, exchange.getScope(), notes, client.getTopology().getShardMap());
         new ExportStream(
                         exchange,
                         client,

@@ -3,7 +3,6 @@ package dev.payoutdb.server.router.api.operator;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.ListingPlan;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.ActionListing;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -13,6 +12,7 @@ import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Problem;
@@ -38,12 +38,12 @@ public final class ListEndpoints {
     }
 
     public void listPayouts(Exchange exchange) {
-        ShardListing.createForQuery(exchange, client, createPayoutSource(exchange.getQuery(), 0))
+        ShardListing.createForQuery(exchange, client, createPayoutSource(exchange, 0))
                 .reply(payoutWriter::write);
     }
 
     public void listPayRunPayouts(Exchange exchange) throws InvalidPayoutException {
-        PayoutListing filter = parseFilter(exchange.getQuery())
+        PayoutListing filter = parseFilter(exchange)
                 .setPayRunId(new PayRunCalls(client, exchange).getPayRunId())
                 .build();
         ShardListing.createForQuery(exchange, client, new PayoutSource(filter)).reply(payoutWriter::write);
@@ -52,7 +52,7 @@ public final class ListEndpoints {
     public void listLedgerEntries(Exchange exchange) {
         LedgerId id = LedgerId.parse(
                 exchange.getPathParameter("id"), client.getTopology().getShardCount());
-        PayoutSource source = createPayoutSource(exchange.getQuery(), id.epoch());
+        PayoutSource source = createPayoutSource(exchange, id.epoch());
         new ShardListing<>(exchange, client, source, id.shard(), id.shard() + 1).reply(payoutWriter::write);
     }
 
@@ -64,22 +64,24 @@ public final class ListEndpoints {
                 .reply(ListEndpoints::writeAction);
     }
 
-    private static PayoutSource createPayoutSource(Query query, long ledgerEpoch) {
-        return new PayoutSource(parseFilter(query).setLedgerEpoch(ledgerEpoch).build());
+    private static PayoutSource createPayoutSource(Exchange exchange, long ledgerEpoch) {
+        return new PayoutSource(
+                parseFilter(exchange).setLedgerEpoch(ledgerEpoch).build());
     }
 
-    static PayoutListing.Builder parseFilter(Query query) {
-        PayoutListing.Builder filter = PayoutListing.newBuilder();
+    static PayoutListing.Builder parseFilter(Exchange exchange) {
+        Query query = exchange.getQuery();
+        PayoutListing.Builder filter =
+                PayoutListing.newBuilder().setEmployer(exchange.getScope().employer());
         query.getEnum("state", STATES).ifPresent(filter::setState);
         query.getEnum("status", LedgerWriter.STATUSES).ifPresent(filter::setGapStatus);
         String payRunId = query.getString("pay_run_id");
         if (payRunId != null) {
             try {
-                PayoutValidator.validatePayRunId(payRunId);
+                filter.setPayRunId(exchange.getScope().readPayRunId(payRunId));
             } catch (InvalidPayoutException e) {
                 throw Problem.from(e);
             }
-            filter.setPayRunId(payRunId);
         }
         query.getTimeMs("created_since").ifPresent(filter::setCreatedSinceMs);
         query.getTimeMs("created_before").ifPresent(filter::setCreatedBeforeMs);
@@ -191,7 +193,8 @@ public final class ListEndpoints {
                     + (filter.getRejected() ? " rejected" : "")
                     + (filter.hasCreatedSinceMs() ? " since " + filter.getCreatedSinceMs() : "")
                     + (filter.hasCreatedBeforeMs() ? " before " + filter.getCreatedBeforeMs() : "")
-                    + (filter.getPayRunId().isEmpty() ? "" : " of " + filter.getPayRunId());
+                    + (filter.getPayRunId().isEmpty() ? "" : " of " + filter.getPayRunId())
+                    + new EmployerScope(filter.getEmployer()).getCursorSuffix();
         }
 
         @Override

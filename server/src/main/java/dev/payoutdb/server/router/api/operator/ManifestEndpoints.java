@@ -120,7 +120,7 @@ public final class ManifestEndpoints {
         PayRunCalls calls = new PayRunCalls(client, exchange);
         ShardMap shardMap = client.getTopology().getShardMap();
         OperatorRequest.read(exchange, ApiLimits.MAX_BATCH_BODY_BYTES, KEY_FIELDS, request -> {
-            List<String> keys = request.getIdempotencyKeys();
+            List<String> keys = request.getIdempotencyKeys(exchange.getScope());
             Map<Integer, List<Integer>> indexesByShard = IntStream.range(0, keys.size())
                     .boxed()
                     .collect(Collectors.groupingBy(index -> shardMap.getClaimShard(keys.get(index))));

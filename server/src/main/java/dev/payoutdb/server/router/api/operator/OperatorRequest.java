@@ -6,16 +6,17 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BodyReader;
+import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import dev.payoutdb.server.router.api.http.JsonBody;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A JSON object in the body of an operator action. Unknown fields are refused, and null is the same as absent. */
@@ -122,17 +123,18 @@ final class OperatorRequest {
                 .toList();
     }
 
-    /** Returns the valid keys in {@code idempotency_keys}. */
-    List<String> getIdempotencyKeys() throws InvalidPayoutException {
+    /** Returns the valid keys in {@code idempotency_keys}, as they are stored. */
+    List<String> getIdempotencyKeys(EmployerScope scope) throws InvalidPayoutException {
         List<String> keys = getStrings("idempotency_keys");
         if (keys.isEmpty() || keys.size() > ApiLimits.MAX_ITEM_COUNT) {
             throw Problem.createInvalidField(
                     "idempotency_keys", "must be an array of 1 to " + ApiLimits.MAX_ITEM_COUNT + " keys");
         }
+        List<String> storedKeys = new ArrayList<>(keys.size());
         for (String key : keys) {
-            PayoutValidator.validateKey("idempotency_keys", key);
+            storedKeys.add(scope.readKey("idempotency_keys", key));
         }
-        return keys;
+        return storedKeys;
     }
 
     long getLong(String field) {

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.router.api.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -9,7 +11,6 @@ import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutSubmission;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.ControlTotal;
@@ -25,11 +26,11 @@ import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.PayFileTexts;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.BodyReader;
 import dev.payoutdb.server.router.api.http.Cursors;
+import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.JsonBody;
 import dev.payoutdb.server.router.api.http.JsonValues;
@@ -67,14 +68,23 @@ public final class PayFileEndpoints {
         this.client = client;
     }
 
-    /** Sends {@code request} to the home shard. The future fails if the reply has an error. */
-    static Future<PayFileReply> sendRequest(AdminClient client, PayFileRequest.Builder request) {
-        Topology topology = client.getTopology();
+    /** Sends {@code request} to the home shard of {@code employer}. */
+    static Future<PayFileReply> sendRequest(AdminClient client, String employer, PayFileRequest.Builder request) {
+        return sendToShard(
+                client,
+                client.getTopology().getShardMap().getHomeShard(employer),
+                request.setEmployer(employer).build());
+    }
+
+    private Future<PayFileReply> sendFileRequest(PayFileRequest.Builder request) {
+        return sendRequest(client, request.getEmployer(), request);
+    }
+
+    /** The future fails if the reply has an error. */
+    static Future<PayFileReply> sendToShard(AdminClient client, int shard, PayFileRequest request) {
         return client.sendToPrimary(
-                        topology.getShardMap().getHomeShard(Employers.DEFAULT),
-                        AdminRequest.newBuilder()
-                                .setPayFile(request.setEmployer(Employers.DEFAULT))
-                                .build(),
+                        shard,
+                        AdminRequest.newBuilder().setPayFile(request).build(),
                         client.getSetting(Setting.WRITE_TIMEOUT_MS))
                 .map(reply -> {
                     PayFileReply.Error error = reply.getPayFile().getError();
@@ -86,41 +96,61 @@ public final class PayFileEndpoints {
                 });
     }
 
-    private static PayFileRequest.Builder createRequest(Exchange exchange) {
+    private static PayFileRequest.Builder createRequest(Exchange exchange) throws InvalidPayoutException {
+        String fileId = exchange.getScope()
+                .toStoredId("pay_file_id", exchange.getPathParameter("pay_file_id"), Integer.MAX_VALUE);
         return PayFileRequest.newBuilder()
-                .setFileId(PayFileTexts.parseFileId(exchange.getPathParameter("pay_file_id"))
+                .setEmployer(Employers.parseEmployer(fileId))
+                .setFileId(PayFileTexts.parseFileId(fileId)
                         .orElseThrow(() -> new Problem(ProblemCode.NOT_FOUND, "No file has this pay_file_id.")));
     }
 
     public void createFile(Exchange exchange) {
         OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, DECLARATION_FIELDS, request -> {
-            PayFileDeclaration.Builder declaration = readDeclaration(request)
+            PayFileDeclaration.Builder declaration = readDeclaration(request, exchange.getScope())
                     .setSubmittedBy(exchange.getCredential().name());
             exchange.continueAfter(
-                    sendRequest(client, PayFileRequest.newBuilder().setCreate(declaration)),
+                    sendRequest(
+                                    client,
+                                    declaration.getPayRunId().isEmpty()
+                                            ? exchange.getEmployer()
+                                            : Employers.parseEmployer(declaration.getPayRunId()),
+                                    PayFileRequest.newBuilder().setCreate(declaration))
+                            .recover(PayFileEndpoints::convertUnknownEmployer),
                     reply -> replyFile(exchange, 201, reply.getFile()));
         });
     }
 
-    private static PayFileDeclaration.Builder readDeclaration(OperatorRequest request) throws InvalidPayoutException {
+    /** To a client, {@code not_found} means that its file was lost, and that it should declare it again. */
+    private static Future<PayFileReply> convertUnknownEmployer(Throwable error) {
+        return Future.failedFuture(
+                error instanceof Problem problem && problem.getCode() == ProblemCode.NOT_FOUND
+                        ? new Problem(ProblemCode.INVALID_REQUEST, requireNonNull(problem.getMessage()))
+                                .setField("employer")
+                        : error);
+    }
+
+    private static PayFileDeclaration.Builder readDeclaration(OperatorRequest request, EmployerScope scope)
+            throws InvalidPayoutException {
         PayFileDeclaration.Builder declaration = PayFileDeclaration.newBuilder()
                 .setAddRows(request.getBoolean("add_rows"))
                 .setSalvaged(request.getBoolean("salvaged"))
-                .setAllowRepeatedWages(request.getBoolean("allow_repeated_wages"))
-                .addAllCorrects(request.getStrings("corrects"));
+                .setAllowRepeatedWages(request.getBoolean("allow_repeated_wages"));
+        List<String> correctedIds = request.getStrings("corrects");
         if (request.hasField("pay_run_id")) {
-            declaration.setPayRunId(request.getString("pay_run_id"));
-            PayoutValidator.validatePayRunId(declaration.getPayRunId());
+            declaration.setPayRunId(scope.readPayRunId(request.getString("pay_run_id")));
         }
-        if (declaration.getCorrectsCount() > MAX_CORRECTED_RUNS) {
+        if (correctedIds.size() > MAX_CORRECTED_RUNS) {
             throw Problem.createInvalidField("corrects", "must have at most " + MAX_CORRECTED_RUNS + " items");
         }
-        for (String corrected : declaration.getCorrectsList()) {
-            PayoutValidator.validatePayRunId(corrected);
+        for (String correctedId : correctedIds) {
+            String corrected = scope.readPayRunId(correctedId);
+            declaration.addCorrects(corrected);
             if (declaration.getPayRunId().isEmpty() || corrected.equals(declaration.getPayRunId())) {
                 throw Problem.createInvalidField(
                         "corrects", "needs the pay_run_id of another run, which pays the correction");
             }
+            EmployerScope.requireSameEmployer("corrects", corrected, declaration.getPayRunId());
         }
         if (request.hasField("period")) {
             declaration.setPeriod(readPeriod(request));
@@ -174,7 +204,7 @@ public final class PayFileEndpoints {
         return total;
     }
 
-    public void addRows(Exchange exchange) {
+    public void addRows(Exchange exchange) throws InvalidPayoutException {
         PayFileRequest request = createRequest(exchange).build();
         int[] firstRowIndex = {-1};
         int[] itemIndex = {0};
@@ -185,7 +215,7 @@ public final class PayFileEndpoints {
                         exchange,
                         body,
                         "payouts",
-                        parser -> readRow(parser, itemIndex[0]++),
+                        parser -> readRow(parser, itemIndex[0]++, exchange.getScope(), request.getEmployer()),
                         Map.of("first_row_index", parser -> firstRowIndex[0] = readRowIndex(parser)),
                         rows -> {
                             if (rows.isEmpty()) {
@@ -214,9 +244,13 @@ public final class PayFileEndpoints {
     }
 
     /** A row that only {@code NewPayoutRules} refuses is stored, because it may replay a payout, and is else missing from the run. */
-    private static WageClaim readRow(JsonParser parser, int itemIndex) throws IOException {
+    private static WageClaim readRow(JsonParser parser, int itemIndex, EmployerScope scope, String employer)
+            throws IOException {
         try {
-            PayoutSubmission payout = PayoutJson.readSubmission(parser, null, "");
+            PayoutSubmission payout = scope.readSubmission(PayoutJson.readSubmission(parser, null, ""));
+            if (!Employers.matchesFilter(payout.request().getIdempotencyKey(), employer)) {
+                throw new InvalidPayoutException("idempotency_key", "must be of the file's employer");
+            }
             return WageClaims.create(payout.request(), payout.split());
         } catch (InvalidPayoutException e) {
             String prefix = "payouts[%d].".formatted(itemIndex);
@@ -233,10 +267,8 @@ public final class PayFileEndpoints {
                     .build());
         }
         List<Future<PayFileReply>> uploads = Lists.partition(pages, PAGES_PER_MESSAGE).stream()
-                .map(part -> sendRequest(
-                        client,
-                        request.toBuilder()
-                                .setUpload(PayFileRequest.Upload.newBuilder().addAllPages(part))))
+                .map(part -> sendFileRequest(request.toBuilder()
+                        .setUpload(PayFileRequest.Upload.newBuilder().addAllPages(part))))
                 .toList();
         exchange.continueAfter(
                 Future.all(uploads),
@@ -249,7 +281,7 @@ public final class PayFileEndpoints {
                                 .orElseThrow()));
     }
 
-    public void sealFile(Exchange exchange) {
+    public void sealFile(Exchange exchange) throws InvalidPayoutException {
         PayFileRequest.Builder request = createRequest(exchange);
         OperatorRequest.read(
                 exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, List.of("row_count", "confirmation", "dry_run"), body -> {
@@ -261,7 +293,7 @@ public final class PayFileEndpoints {
                             .setRowCount((int) rowCount)
                             .setConfirmation(body.hasField("confirmation") ? body.getText("confirmation") : "")
                             .setDryRun(body.getBoolean("dry_run")));
-                    exchange.continueAfter(sendRequest(client, request), reply -> {
+                    exchange.continueAfter(sendFileRequest(request), reply -> {
                         StoredPayFile file = reply.getFile();
                         if (file.getState() == State.REFUSED) {
                             throw createRefusal(file, request.getSeal());
@@ -298,7 +330,7 @@ public final class PayFileEndpoints {
         });
     }
 
-    public void listFindings(Exchange exchange) {
+    public void listFindings(Exchange exchange) throws InvalidPayoutException {
         PayFileRequest.Builder request = createRequest(exchange);
         String listName = "findings " + PayFileTexts.formatFileId(request.getFileId());
         String cursor = Cursors.decode(listName, exchange.getQuery());
@@ -310,7 +342,7 @@ public final class PayFileEndpoints {
                 .setCursor(FindingCursor.newBuilder()
                         .setPageNumber((int) (position >>> Short.SIZE))
                         .setOffset((int) (position & 0xffff))));
-        exchange.continueAfter(sendRequest(client, request), reply -> {
+        exchange.continueAfter(sendFileRequest(request), reply -> {
             FindingCursor next = reply.getNextCursor();
             long nextPosition = ((long) next.getPageNumber() << Short.SIZE) + next.getOffset();
             exchange.replyArray(

@@ -1,7 +1,7 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.PayFileReply;
@@ -21,8 +21,7 @@ final class PayRunCalls {
     PayRunCalls(AdminClient client, Exchange exchange) throws InvalidPayoutException {
         this.client = client;
         this.exchange = exchange;
-        payRunId = exchange.getPathParameter("pay_run_id");
-        PayoutValidator.validatePayRunId(payRunId);
+        payRunId = exchange.getScope().readPayRunId(exchange.getPathParameter("pay_run_id"));
     }
 
     String getPayRunId() {
@@ -37,6 +36,7 @@ final class PayRunCalls {
     Future<Long> countDeclaredKeys(List<String> keys) {
         return PayFileEndpoints.sendRequest(
                         client,
+                        Employers.parseEmployer(payRunId),
                         PayFileRequest.newBuilder()
                                 .setCountKeys(PayFileRequest.RunKeys.newBuilder()
                                         .setPayRunId(payRunId)

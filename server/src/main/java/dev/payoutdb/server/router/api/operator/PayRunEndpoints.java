@@ -1,11 +1,11 @@
 package dev.payoutdb.server.router.api.operator;
 
 import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayRunReply;
 import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.server.router.api.http.ApiLimits;
+import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
@@ -78,8 +78,8 @@ public final class PayRunEndpoints {
             PayRunClosure.Builder closure = PayRunClosure.newBuilder()
                     .setSubmittedBy(exchange.getCredential().name());
             if (request.hasField("corrected_by")) {
-                closure.setCorrectedBy(request.getString("corrected_by"));
-                PayoutValidator.validatePayRunId(closure.getCorrectedBy());
+                closure.setCorrectedBy(exchange.getScope().readPayRunId(request.getString("corrected_by")));
+                EmployerScope.requireSameEmployer("corrected_by", closure.getCorrectedBy(), calls.getPayRunId());
             }
             exchange.continueAfter(
                     ShardReplies.askAllShards(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges the shards' pages of pay runs, which end at different IDs. */
 final class PayRunPageMerger {
     /** The order of the nodes' stores. */
-    private static final Comparator<String> ID_ORDER =
+    static final Comparator<String> ID_ORDER =
             Comparator.comparing(ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator());
 
     /** {@code runs} has the parts of each run. {@code nextAfterPayRunId} is null after the last page. */

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.PayPeriod;
@@ -98,6 +99,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                 .sum();
         boolean isComplete = shards.refusals().isEmpty();
         json.writeStringField("pay_run_id", payRunId);
+        json.writeStringField("employer", Employers.parseEmployer(payRunId));
         json.writeBooleanField("settled", isSettled());
         json.writeBooleanField(
                 "fully_paid",

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
@@ -61,14 +60,12 @@ final class PayoutActionBatch {
         shardMap = client.getTopology().getShardMap();
     }
 
-    /** Adds an action. An {@code account_id} in {@code request} saves the lookup, and must be the payout's. */
+    /** Adds an action on a stored key. An {@code account_id} in {@code request} saves the lookup, and must be the payout's. */
     void addAction(String idempotencyKey, OperatorRequest request, OperatorAction.Builder action)
             throws InvalidPayoutException {
-        PayoutValidator.validateKey("idempotency_key", idempotencyKey);
-        String accountId = request.hasField("account_id") ? request.getString("account_id") : null;
-        if (accountId != null) {
-            PayoutValidator.validateAccountId("account_id", accountId);
-        }
+        String accountId = request.hasField("account_id")
+                ? exchange.getScope().readAccountId("account_id", request.getString("account_id"))
+                : null;
         tasks.add(new Task(idempotencyKey, action.build(), accountId));
     }
 

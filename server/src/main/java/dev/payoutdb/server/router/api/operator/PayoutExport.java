@@ -16,6 +16,7 @@ import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.text.ControlCharacters;
 import dev.payoutdb.core.text.CsvCells;
 import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
 import dev.payoutdb.server.router.api.payouts.PayoutWriter;
@@ -82,6 +83,7 @@ final class PayoutExport {
     }
 
     private final Format format;
+    private final EmployerScope scope;
     private final List<String> notes;
     private final ShardMap shardMap;
     private final JsonValues.ItemWriter<StoredPayout> fieldWriter;
@@ -93,14 +95,19 @@ final class PayoutExport {
     private long payoutCount;
 
     /** {@code notes} say what is exported. They have no quotes. */
-    PayoutExport(Format format, List<String> notes, ShardMap shardMap) {
-        this(format, notes, shardMap, new PayoutWriter(shardMap)::writeFields);
+    PayoutExport(Format format, EmployerScope scope, List<String> notes, ShardMap shardMap) {
+        this(format, scope, notes, shardMap, new PayoutWriter(shardMap)::writeFields);
     }
 
     /** {@code fieldWriter} writes the fields of a payout's line in JSON Lines. */
     PayoutExport(
-            Format format, List<String> notes, ShardMap shardMap, JsonValues.ItemWriter<StoredPayout> fieldWriter) {
+            Format format,
+            EmployerScope scope,
+            List<String> notes,
+            ShardMap shardMap,
+            JsonValues.ItemWriter<StoredPayout> fieldWriter) {
         this.format = format;
+        this.scope = scope;
         this.notes = notes;
         this.shardMap = shardMap;
         this.fieldWriter = fieldWriter;
@@ -178,7 +185,7 @@ final class PayoutExport {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(line)) {
             json.writeStartObject();
-            fields.write(json);
+            fields.write(scope.wrapGenerator(json));
             json.writeEndObject();
         }
         lines.append(ControlCharacters.escape(line.toString(StandardCharsets.UTF_8)))
@@ -226,8 +233,8 @@ final class PayoutExport {
         int shard = shardMap.getAccountShard(evidence.getAccountId());
         boolean isInLedger = payout.getGapStatus() != GapStatus.GAP_STATUS_UNSPECIFIED;
         lines.append(CsvCells.formatRow(
-                CsvCells.quoteText(evidence.getIdempotencyKey()),
-                CsvCells.quoteText(evidence.getAccountId()),
+                CsvCells.quoteText(scope.toLocalText(evidence.getIdempotencyKey())),
+                CsvCells.quoteText(scope.toLocalText(evidence.getAccountId())),
                 JsonValues.formatAmount(BigInteger.valueOf(evidence.getAmountMinor()), evidence.getCurrency()),
                 evidence.getCurrency(),
                 formatStatus(payout.getGapStatus(), ""),
@@ -248,12 +255,12 @@ final class PayoutExport {
                 Instant.ofEpochMilli(payout.getCreatedAtMs()).toString(),
                 "",
                 "",
-                CsvCells.quoteText(evidence.getPayRunId()),
-                CsvCells.quoteText(evidence.getReplaces()),
-                CsvCells.quoteText(payout.getReplacedBy()),
+                CsvCells.quoteText(scope.toLocalText(evidence.getPayRunId())),
+                CsvCells.quoteText(scope.toLocalText(evidence.getReplaces())),
+                CsvCells.quoteText(scope.toLocalText(payout.getReplacedBy())),
                 CsvCells.quoteText(
                         payout.hasBankReturn() ? payout.getBankReturn().getCode() : payout.getDeclineCode()),
-                CsvCells.quoteText(describeConflicts(payout)),
+                CsvCells.quoteText(scope.toLocalText(describeConflicts(payout))),
                 Boolean.toString(PayoutOutcomes.isOwed(payout)),
                 CsvCells.quoteText(payout.getWrittenOffBy().getReason()),
                 CsvCells.quoteText(payout.getCancelledBy().getReason()),

@@ -48,8 +48,7 @@ public final class ReissueEndpoints {
     }
 
     public void reissuePayout(Exchange exchange) throws InvalidPayoutException {
-        String key = exchange.getPathParameter("idempotency_key");
-        PayoutValidator.validateKey("idempotency_key", key);
+        String key = exchange.getScope().readKey("idempotency_key", exchange.getPathParameter("idempotency_key"));
         OperatorRequest.read(
                 exchange,
                 ApiLimits.MAX_SINGLE_BODY_BYTES,
@@ -63,7 +62,7 @@ public final class ReissueEndpoints {
     public void reissuePayouts(Exchange exchange) {
         OperatorRequest.read(
                 exchange, ApiLimits.MAX_BATCH_BODY_BYTES, List.of("idempotency_keys", "dry_run"), request -> {
-                    List<String> keys = request.getIdempotencyKeys();
+                    List<String> keys = request.getIdempotencyKeys(exchange.getScope());
                     if (request.getBoolean("dry_run")) {
                         readOriginals(
                                 exchange,

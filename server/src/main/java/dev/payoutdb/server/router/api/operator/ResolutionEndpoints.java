@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictSettlement;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -30,8 +31,8 @@ public final class ResolutionEndpoints {
         this.router = router;
     }
 
-    public void resolvePayout(Exchange exchange) {
-        String key = exchange.getPathParameter("idempotency_key");
+    public void resolvePayout(Exchange exchange) throws InvalidPayoutException {
+        String key = exchange.getScope().readKey("idempotency_key", exchange.getPathParameter("idempotency_key"));
         OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, SINGLE_FIELDS, request -> {
             PayoutActionBatch batch = new PayoutActionBatch(client, router, exchange);
             batch.addAction(key, request, createResolution(key, request, request.getAttribution(exchange)));
@@ -44,7 +45,7 @@ public final class ResolutionEndpoints {
             Attribution attribution = request.getAttribution(exchange);
             PayoutActionBatch batch = new PayoutActionBatch(client, router, exchange);
             for (OperatorRequest item : request.getObjects("resolutions", ITEM_FIELDS)) {
-                String key = item.getString("idempotency_key");
+                String key = exchange.getScope().readKey("idempotency_key", item.getString("idempotency_key"));
                 batch.addAction(key, item, createResolution(key, item, attribution));
             }
             batch.replyResults();
@@ -62,8 +63,8 @@ public final class ResolutionEndpoints {
                         .setBankConfirmation(request.getText("bank_confirmation")));
     }
 
-    public void settleConflict(Exchange exchange) {
-        String key = exchange.getPathParameter("idempotency_key");
+    public void settleConflict(Exchange exchange) throws InvalidPayoutException {
+        String key = exchange.getScope().readKey("idempotency_key", exchange.getPathParameter("idempotency_key"));
         OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, SETTLEMENT_FIELDS, request -> {
             PayoutActionBatch batch = new PayoutActionBatch(client, router, exchange);
             batch.addAction(

@@ -72,6 +72,7 @@ public final class SalvageEndpoints {
                                     client,
                                     new PayoutExport(
                                             format,
+                                            exchange.getScope(),
                                             notes,
                                             client.getTopology().getShardMap(),
                                             SalvageEndpoints::writeRequest),

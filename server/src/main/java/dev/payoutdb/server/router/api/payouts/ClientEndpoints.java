@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PayoutSubmission;
-import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
@@ -63,10 +62,11 @@ public final class ClientEndpoints {
         String headerKey = keyHeaders.isEmpty() ? null : Query.decodeUtf8("idempotency_key", keyHeaders.getFirst());
         boolean allowsRepeatedWages = exchange.getQuery().getBoolean(ALLOW_REPEATED_WAGES);
         BodyReader.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, body -> {
-            PayoutSubmission request = JsonBody.readValue(
-                    body,
-                    parser -> PayoutJson.readSubmission(
-                            parser, headerKey, exchange.getCredential().name()));
+            PayoutSubmission request = exchange.getScope()
+                    .readSubmission(JsonBody.readValue(
+                            body,
+                            parser -> PayoutJson.readSubmission(
+                                    parser, headerKey, exchange.getCredential().name())));
             router.submitPayouts(
                     List.of(request), allowsRepeatedWages, exchange.getToken(), exchange.createCallback(response -> {
                         exchange.setToken(response.token());
@@ -113,20 +113,19 @@ public final class ClientEndpoints {
 
     private static Item<PayoutSubmission> readPayoutItem(JsonParser parser, Exchange exchange) throws IOException {
         try {
-            return Item.succeed(PayoutJson.readSubmission(
-                    parser, null, exchange.getCredential().name()));
+            return Item.succeed(exchange.getScope()
+                    .readSubmission(PayoutJson.readSubmission(
+                            parser, null, exchange.getCredential().name())));
         } catch (InvalidPayoutException e) {
             return Item.fail(Problem.from(e));
         }
     }
 
     public void getPayout(Exchange exchange) throws InvalidPayoutException {
-        String key = exchange.getPathParameter("idempotency_key");
-        PayoutValidator.validateKey("idempotency_key", key);
-        String accountId = exchange.getQuery().getString("account_id");
-        if (accountId != null) {
-            PayoutValidator.validateAccountId("account_id", accountId);
-        }
+        String key = exchange.getScope().readKey("idempotency_key", exchange.getPathParameter("idempotency_key"));
+        String namedAccountId = exchange.getQuery().getString("account_id");
+        String accountId =
+                namedAccountId == null ? null : exchange.getScope().readAccountId("account_id", namedAccountId);
         ReadOptions options = createReadOptions(exchange);
         Consumer<Response<EncodedPayout>> callback = createReadCallback(
                 exchange, payout -> exchange.reply(200, json -> payoutWriter.writeEncoded(json, payout)));
@@ -153,17 +152,17 @@ public final class ClientEndpoints {
         BodyReader.read(
                 exchange,
                 ApiLimits.MAX_BATCH_BODY_BYTES,
-                body -> JsonBody.readArray(exchange, body, "idempotency_keys", ClientEndpoints::readKeyItem, lookUp));
+                body -> JsonBody.readArray(
+                        exchange, body, "idempotency_keys", parser -> readKeyItem(parser, exchange), lookUp));
     }
 
-    private static Item<String> readKeyItem(JsonParser parser) throws IOException {
+    private static Item<String> readKeyItem(JsonParser parser, Exchange exchange) throws IOException {
         if (parser.currentToken() != JsonToken.VALUE_STRING) {
             throw Problem.createInvalidField("idempotency_keys", "must contain only strings");
         }
         String key = parser.getText();
         try {
-            PayoutValidator.validateKey("idempotency_key", key);
-            return Item.succeed(key);
+            return Item.succeed(exchange.getScope().readKey("idempotency_key", key));
         } catch (InvalidPayoutException e) {
             return Item.fail(Problem.from(e));
         }
@@ -190,17 +189,17 @@ public final class ClientEndpoints {
         BodyReader.read(
                 exchange,
                 ApiLimits.MAX_BATCH_BODY_BYTES,
-                body -> JsonBody.readArray(exchange, body, "account_ids", ClientEndpoints::readAccountItem, lookUp));
+                body -> JsonBody.readArray(
+                        exchange, body, "account_ids", parser -> readAccountItem(parser, exchange), lookUp));
     }
 
-    private static Item<String> readAccountItem(JsonParser parser) throws IOException {
+    private static Item<String> readAccountItem(JsonParser parser, Exchange exchange) throws IOException {
         if (parser.currentToken() != JsonToken.VALUE_STRING) {
             throw Problem.createInvalidField("account_ids", "must contain only strings");
         }
         String accountId = parser.getText();
         try {
-            PayoutValidator.validateAccountId("account_id", accountId);
-            return Item.succeed(accountId);
+            return Item.succeed(exchange.getScope().readAccountId("account_id", accountId));
         } catch (InvalidPayoutException e) {
             return Item.fail(Problem.from(e));
         }
@@ -273,9 +272,7 @@ public final class ClientEndpoints {
     }
 
     private static String getAccountId(Exchange exchange) throws InvalidPayoutException {
-        String accountId = exchange.getPathParameter("account_id");
-        PayoutValidator.validateAccountId("account_id", accountId);
-        return accountId;
+        return exchange.getScope().readAccountId("account_id", exchange.getPathParameter("account_id"));
     }
 
     private static ReadOptions createReadOptions(Exchange exchange) {

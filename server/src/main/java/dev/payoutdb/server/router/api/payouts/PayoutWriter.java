@@ -6,6 +6,7 @@ import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
@@ -92,9 +93,10 @@ public final class PayoutWriter {
     /** A field that {@code row} has an accessor for may be absent from its details. */
     private void writeEncodedFields(JsonGenerator json, EncodedPayout row) throws IOException {
         StoredPayout details = row.getDetails();
-        int shard = shardMap.getAccountShard(row.getAccountId());
+        String accountId = row.getAccountId();
+        int shard = shardMap.getAccountShard(accountId);
         writeString(json, IDEMPOTENCY_KEY, row.getIdempotencyKey());
-        writeString(json, ACCOUNT_ID, row.getAccountId());
+        writeString(json, ACCOUNT_ID, accountId);
         writeNumber(json, AMOUNT_MINOR, row.getAmountMinor());
         writeText(json, CURRENCY, row.getCurrency());
         writeBody(json, row, details);
@@ -124,6 +126,9 @@ public final class PayoutWriter {
         json.writeString(WAGE_LABELS.get(wage));
         writeAllowedActions(json, details, lifecycle);
         writeStringIfPresent(json, "pay_run_id", row.getPayRunId());
+        if (accountId.startsWith(Employers.MARKER)) {
+            json.writeStringField("employer", Employers.parseEmployer(accountId));
+        }
         if (!row.getSubmittedBy().isEmpty()) {
             writeText(json, SUBMITTED_BY, row.getSubmittedBy());
         }
