@@ -4,8 +4,12 @@ info:
   version: '1'
   description: |
     The HTTP API of the routers. A `client` credential may call the operations tagged `payouts`, `pay-runs` and
-    `accounts`, and `getCredential`. An `auditor` may call every operation that changes nothing. An `operator` may call all.
+    `accounts`, `getEmployer` and `getCredential`. An `auditor` may call every operation that changes nothing. An `operator` may call all.
     The exception is `getBackup`, which only a `backup` credential may call. That role is otherwise an `auditor`.
+
+    An operation with the header `Payoutdb-Employer` acts for one employer, whose IDs are its own. Without that header, an
+    `auditor` or `operator` sees all employers, under the stored IDs `e7q2xk9-EMPLOYER.ID`. A credential that is limited to
+    employers may call only these operations, `getEmployer` and `getCredential`.
 
     Unknown body fields and unknown query parameters are refused. Times are RFC 3339 in UTC. Later versions may add
     fields to replies.
@@ -33,6 +37,7 @@ paths:
         - $ref: '#/components/parameters/IdempotencyKeyHeader'
         - {name: allow_repeated_wages, in: query, schema: {$ref: '#/components/schemas/AllowRepeatedWages'}}
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayoutRequest'}}}
@@ -75,6 +80,7 @@ paths:
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/MaxStaleness'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: One page.
@@ -97,6 +103,7 @@ paths:
         - $ref: '#/components/parameters/ShardFilter'
         - $ref: '#/components/parameters/ExportFormat'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200': {$ref: '#/components/responses/Export'}
         default: {$ref: '#/components/responses/Problem'}
@@ -110,6 +117,7 @@ paths:
         Not atomic. Each payout is handled as if it were sent by itself, in order.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayoutBatch'}}}
@@ -132,6 +140,7 @@ paths:
         - $ref: '#/components/parameters/AccountHint'
         - $ref: '#/components/parameters/MaxStaleness'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: The payout.
@@ -149,6 +158,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/MaxStaleness'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayoutLookup'}}}
@@ -171,6 +181,7 @@ paths:
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/MaxStaleness'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AccountKeyLookup'}}}
@@ -192,6 +203,7 @@ paths:
         - $ref: '#/components/parameters/AccountId'
         - $ref: '#/components/parameters/MaxStaleness'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: The account.
@@ -210,6 +222,7 @@ paths:
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/MaxStaleness'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: One page.
@@ -228,6 +241,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ResolveRequest'}}}
@@ -247,6 +261,7 @@ paths:
         Not atomic.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/BulkResolveRequest'}}}
@@ -267,6 +282,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SettleConflictRequest'}}}
@@ -288,6 +304,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/CancelRequest'}}}
@@ -307,6 +324,7 @@ paths:
         Not atomic. A payout for which it is too late has the error `precondition_failed`.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/KeysWithReason'}}}
@@ -327,6 +345,7 @@ paths:
         still unsent is cancelled.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/KeysWithReason'}}}
@@ -348,6 +367,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '201':
           description: The replacement.
@@ -369,6 +389,7 @@ paths:
         be reissued, or the refusal.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content:
@@ -402,6 +423,7 @@ paths:
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: One page.
@@ -418,6 +440,9 @@ paths:
         A file is checked as a whole before any row is paid. Declare it, upload its rows, seal it, and then submit the same rows as
         payouts. None of the first three steps pays anybody. A file that is not admitted expires after 24 hours. If a later step gets
         404, as after a restore, declare the file again. Declaring and sealing an admitted file again is safe.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayFileRequest'}}}
@@ -437,6 +462,7 @@ paths:
         and `field` names it, as in `payouts[7].currency`. After the first seal, new rows get 409.
       parameters:
         - $ref: '#/components/parameters/PayFileId'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayFileRows'}}}
@@ -458,6 +484,7 @@ paths:
         A refused file can be sealed again.
       parameters:
         - $ref: '#/components/parameters/PayFileId'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayFileSeal'}}}
@@ -481,6 +508,7 @@ paths:
         - $ref: '#/components/parameters/PayFileId'
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: One page.
@@ -490,20 +518,23 @@ paths:
   /v1/pay-runs:
     get:
       operationId: listPayRuns
-      tags: [operations]
+      tags: [pay-runs]
       summary: List the pay runs
       description: >-
-        In the order of their IDs. A page may be short or empty and still have a `next_cursor`. With `allow_partial`, the
-        totals leave out the unavailable shards.
+        In the order of their IDs, or with a `pay_time` filter in the order of that time. A page has at most 500 runs, and may be short
+        or empty and still have a `next_cursor`. With `allow_partial`, the list and its totals leave out the unavailable shards.
       parameters:
+        - {name: pay_time_since, in: query, description: Only runs with this `pay_time` or a later one., schema: {type: string, format: date-time}}
+        - {name: pay_time_before, in: query, description: Only runs with an earlier `pay_time`., schema: {type: string, format: date-time}}
         - name: search
           in: query
-          description: Lists only the runs whose ID contains this text, in any case.
+          description: Lists only the runs whose ID contains this text, in any case. It excludes the `pay_time` filters.
           schema: {type: string}
         - $ref: '#/components/parameters/AllowPartial'
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: One page.
@@ -520,6 +551,7 @@ paths:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/AllowPartial'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: The pay run.
@@ -543,6 +575,7 @@ paths:
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/Limit'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: One page.
@@ -566,6 +599,7 @@ paths:
           description: Also stops a run that has no payout and no manifest.
           schema: {type: boolean}
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Reason'}}}
@@ -587,6 +621,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/PayRunClosureRequest'}}}
@@ -605,6 +640,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: The manifest. Its version is 0 if the run has none.
@@ -622,6 +658,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/KeySetRequest'}}}
@@ -640,6 +677,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}
@@ -658,6 +696,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}
@@ -678,11 +717,70 @@ paths:
       parameters:
         - $ref: '#/components/parameters/PayRunId'
         - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
       responses:
         '200':
           description: The count on the available shards.
           headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/DerivedKeyCount'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/employers:
+    get:
+      operationId: listEmployers
+      tags: [operations]
+      summary: List the employers that were added
+      description: In the order of their IDs. A page has at most 1,000.
+      parameters:
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/EmployerPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/employers/{employer}:
+    get:
+      operationId: getEmployer
+      tags: [operations]
+      summary: Read an employer
+      description: An employer that is not one of the credential's is `not_found`.
+      parameters:
+        - {name: employer, in: path, required: true, schema: {$ref: '#/components/schemas/EmployerId'}}
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: The employer.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Employer'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: putEmployer
+      tags: [operations]
+      summary: Add an employer, or replace its settings
+      description: It is safe to repeat. Another `expected_version` than the employer's is a 409 `version_conflict`.
+      parameters:
+        - {name: employer, in: path, required: true, schema: {$ref: '#/components/schemas/EmployerId'}}
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [expected_version]
+              properties:
+                expected_version: {type: integer, format: int64, minimum: 0, description: 0 adds the employer.}
+                display_name: {type: string}
+      responses:
+        '200':
+          description: The employer.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Employer'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/shards:
@@ -1449,6 +1547,11 @@ components:
         The header of the session's last reply. The answer is at least as new as all that the token covers. The lists
         and ledgers for operators come from the primaries, and never report `token_lost`.
       schema: {type: string}
+    Employer:
+      name: Payoutdb-Employer
+      in: header
+      description: The employer for which the request acts. It is required if the credential has several.
+      schema: {$ref: '#/components/schemas/EmployerId'}
     MaxStaleness:
       name: max_staleness_ms
       in: query
@@ -1629,6 +1732,7 @@ components:
         account_id: {$ref: '#/components/schemas/AccountId'}
         amount_minor: {$ref: '#/components/schemas/AmountMinor'}
         currency: {$ref: '#/components/schemas/Currency'}
+        employer: {type: string, description: Absent for the employer `default`.}
         destination:
           description: Null while the payout is unresolved.
           oneOf: [{$ref: '#/components/schemas/Destination'}, {type: 'null'}]
@@ -1912,6 +2016,7 @@ components:
                  may_omit_payouts, manifest_key_count, cancellation, cancelled, closures, unavailable_shards]
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+        employer: {$ref: '#/components/schemas/EmployerId'}
         settled: {type: boolean, description: No payout is pending or uncertain.}
         fully_paid:
           description: Every line is paid, itself or through a replacement in this run, and none has an open conflict.
@@ -2589,6 +2694,22 @@ components:
         unexplained_count: {$ref: '#/components/schemas/Count', description: Those that no operator has accepted.}
         last_sequence: {$ref: '#/components/schemas/Count'}
         other_system_key_prefixes: {type: array, items: {type: string}}
+    EmployerId: {type: string, pattern: '^[a-z0-9-]{1,15}$'}
+    Employer:
+      type: object
+      required: [employer, version, display_name, updated_by]
+      properties:
+        employer: {$ref: '#/components/schemas/EmployerId'}
+        version: {type: integer, format: int64, description: Counts the changes of its settings.}
+        display_name: {type: [string, 'null']}
+        updated_by: {type: [string, 'null'], description: The credential that made the last change.}
+    EmployerPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Employer'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
     PayRunPage:
       type: object
       required: [data, next_cursor]
@@ -2597,9 +2718,11 @@ components:
           type: array
           items:
             type: object
-            required: [pay_run_id, has_cancellation, totals, owed]
+            required: [pay_run_id, employer, pay_time, has_cancellation, totals, owed]
             properties:
               pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+              employer: {$ref: '#/components/schemas/EmployerId'}
+              pay_time: {type: [string, 'null'], format: date-time, description: When its first file was to be paid. Null in a list by ID.}
               has_cancellation: {type: boolean, description: At least one shard has the run's cancellation.}
               totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
               owed: {type: array, items: {$ref: '#/components/schemas/Total'}}
@@ -2628,10 +2751,14 @@ components:
           additionalProperties: {$ref: '#/components/schemas/Count'}
     Credential:
       type: object
-      required: [name, role]
+      required: [name, role, employers]
       properties:
         name: {type: string}
-        role: {type: string, enum: [client, auditor, operator, backup]}
+        role: {type: string, enum: [client, approver, auditor, operator, backup]}
+        employers:
+          description: The employers to which it is limited, or `*` for any one at a time. Without any, a client or an approver is of `default`.
+          type: array
+          items: {type: string}
 
     Blocker:
       description: >-

@@ -177,6 +177,9 @@ async function signIn() {
   if (store.credential.role === 'client') {
     return rejectToken('This is a client token. The console needs an operator or auditor.');
   }
+  if (store.credential.role === 'auditor' && store.credential.employers.length > 0) {
+    return rejectToken('This token is limited to employers. The console shows the whole cluster.');
+  }
   addEventListener('hashchange', navigate);
   navigate();
   startPolling(render);

@@ -7,9 +7,15 @@ import { formatCount, formatNoun } from './format.js';
 import { countPayouts, filterTotals } from './incident-model.js';
 import { PagedTable } from './paged-table.js';
 
-function createCells({ pay_run_id, has_cancellation, totals, owed }) {
+function createCells({ pay_run_id, employer, has_cancellation, totals, owed }) {
   return [
-    html('td.code.wrapped', createPayRunLink(pay_run_id), ' ', has_cancellation && createBadge('cancelled')),
+    html(
+      'td.code.wrapped',
+      createPayRunLink(pay_run_id),
+      ' ',
+      has_cancellation && createBadge('cancelled'),
+      employer !== 'default' && html('div.muted', `employer ${employer}`),
+    ),
     [filterTotals(totals, { state: 'paid' }), owed].map((selected) => [
       html('td.number', formatCount(countPayouts(selected))),
       html('td.number', createAmounts(selected)),

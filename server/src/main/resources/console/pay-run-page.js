@@ -80,6 +80,7 @@ function createSummary(run, getRun) {
     html(
       'div.heading',
       html('h1', 'Pay run ', createUserText(run.pay_run_id)),
+      run.employer !== 'default' && html('span.muted', `Employer ${run.employer}`),
       createBadge(run.fully_paid ? 'fully_paid' : 'not_fully_paid'),
       html('span.muted', details.filter(Boolean).join(' · ')),
       (!run.cancelled || run.undecided_count > 0) &&

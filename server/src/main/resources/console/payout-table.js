@@ -53,7 +53,11 @@ function createCells(payout, onChange) {
       createUserText(payout.idempotency_key),
       payout.replaced_by && html('div.muted', 'replaced by ', createUserText(payout.replaced_by)),
     ),
-    html('td.code.wrapped', createUserText(payout.account_id)),
+    html(
+      'td.code.wrapped',
+      createUserText(payout.account_id),
+      payout.employer && html('div.muted', `employer ${payout.employer}`),
+    ),
     html('td.number', formatMoney(payout.amount_minor, payout.currency)),
     html('td', payout.gap ? createBadge(payout.gap.status) : html('span.muted', 'not in a gap')),
     html('td', createStateBadges(payout), isRejected(payout) && html('div.muted.wrapped', createUserText(payout.rejection.error))),

@@ -38,7 +38,7 @@ final class Contract {
         boolean isForClients() {
             return List.of("payouts", "pay-runs", "accounts")
                             .contains(definition.at("/tags/0").asText())
-                    || id.equals("getCredential");
+                    || List.of("getCredential", "getEmployer").contains(id);
         }
 
         boolean isWrite() {

@@ -90,6 +90,14 @@ class HttpApiIT {
     }
 
     @Nested
+    @Order(3)
+    class Employers extends EmployerCases {
+        Employers() {
+            super(api);
+        }
+    }
+
+    @Nested
     @Order(4)
     class Operators extends OperatorCases {
         Operators() {
