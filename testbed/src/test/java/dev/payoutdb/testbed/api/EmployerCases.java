@@ -226,7 +226,7 @@ abstract class EmployerCases {
             Ids ids = owner.getKey();
             JsonNode runBefore = owner.getValue().getJson("/v1/pay-runs/" + ids.run());
             List<JsonNode> payoutsBefore = owner.getValue().listAll("/v1/pay-runs/" + ids.run() + "/payouts?limit=9");
-            String absentRun = "absent-" + ids.employer();
+            String absentRun = "unused-" + ids.employer();
             Ids absentIds = new Ids("nobody", absentRun, absentRun + "-0", absentRun + "-w0", "1-" + "0".repeat(16));
 
             assertThat(callAll(ids, "a-" + ids.employer()))
