@@ -27,7 +27,10 @@ public final class SharedConnections {
     /** While the router batches, an owner sends reads once in this many times {@code router_batch_interval_ms}. */
     static final int READ_INTERVAL_FACTOR = 3;
 
-    private record HeldMessage(String node, Envelope envelope) {}
+    /** A request with this many queries gains less from sharing a message than two handoffs between loops cost. */
+static final int MIN_LARGE_READ_QUERY_COUNT = 64;
+
+private record HeldMessage(String node, Envelope envelope) {}
 
     private final List<LoopNetwork> networks;
     private final BooleanSupplier isBatching;
@@ -41,7 +44,9 @@ public final class SharedConnections {
         return networks.get(loopIndex);
     }
 
-    /** All its fields belong to one loop's thread. */
+    private static boolean isLargeRead(Envelope envelope) { return envelope.getReadRequest().getQueriesCount() >= MIN_LARGE_READ_QUERY_COUNT; }
+
+/** All its fields belong to one loop's thread. */
     private final class LoopNetwork implements Network {
         private final Environment environment;
         private final EventLoop loop;
@@ -74,14 +79,14 @@ public final class SharedConnections {
         @Override
         public void send(String peer, Envelope envelope) {
             switch (envelope.getMessageCase()) {
-                case READ_REQUEST, STATUS_QUERY -> sendThroughOwner(peer, envelope);
-                case CLAIM_REQUEST, WRITE_REQUEST -> sendWrite(peer, envelope);
+                case READ_REQUEST -> { if (isLargeRead(envelope)) { sendDirectly(peer, envelope); } else { sendThroughOwner(peer, envelope); } }
+case STATUS_QUERY -> sendThroughOwner(peer, envelope); case CLAIM_REQUEST, WRITE_REQUEST -> sendDirectly(peer, envelope);
                 default -> ownNetwork.send(peer, envelope);
             }
         }
 
-        /** A write waits for no other loop, except while this one has no connection, as just after a failover. */
-        private void sendWrite(String peer, Envelope envelope) {
+        /** The message waits for no other loop, except while this one has no connection, as just after a failover. */
+        private void sendDirectly(String peer, Envelope envelope) {
             if (ownNetwork.isConnected(peer)) {
                 sendFor(this, peer, envelope);
             } else {
@@ -113,7 +118,7 @@ public final class SharedConnections {
 
         private void sendFor(LoopNetwork sender, String peer, Envelope envelope) {
             rememberSender(envelope.getRequestId(), sender);
-            if (!envelope.hasReadRequest() || !isBatching.getAsBoolean()) {
+            if (!envelope.hasReadRequest() || isLargeRead(envelope) || !isBatching.getAsBoolean()) {
                 ownNetwork.send(peer, envelope);
                 return;
             }

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.router;
 
+import java.util.Collections;
+import dev.payoutdb.core.proto.ReadQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.AdminRequest;
@@ -124,7 +126,14 @@ class SharedConnectionsTest {
     }
 
     @Test
-    void sendsAWriteThroughTheOwnerOnlyUntilItsLoopIsConnected() {
+void sendsALargeReadAtOnceOnItsOwnConnection() {
+batching = true; other.connectedPeers.add(NODE);
+connections.getNetwork(0).send(NODE, createEnvelope(1).setReadRequest(ReadRequest.newBuilder().addAllQueries(Collections.nCopies(SharedConnections.MIN_LARGE_READ_QUERY_COUNT, ReadQuery.getDefaultInstance()))).build());
+
+assertThat(other.sentIds).containsExactly(1L); assertThat(owner.sentIds).isEmpty(); }
+
+@Test
+void sendsAWriteThroughTheOwnerOnlyUntilItsLoopIsConnected() {
         batching = true;
         send(0, createEnvelope(1).setWriteRequest(WriteRequest.getDefaultInstance()));
         send(0, createEnvelope(2).setWriteRequest(WriteRequest.getDefaultInstance()));
