@@ -49,7 +49,7 @@ final class RouterService implements Service {
 
     private final List<LoopRuntime> runtimes = new ArrayList<>();
     private final List<Router> routers = new ArrayList<>();
-    private final ShardHints shardHints = new ShardHints();
+    private final ShardHints shardHints = new ShardHints(ShardHints.PROCESS_SLOT_COUNT);
     private final ProcessContext context;
     private final ApiServer api;
     private final Supplier<HealthMonitor> healthMonitor = Suppliers.memoize(this::startHealthMonitor);

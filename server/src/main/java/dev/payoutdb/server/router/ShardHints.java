@@ -1,60 +1,75 @@
 package dev.payoutdb.server.router;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * The shards of the payouts that a router has lately written or read, in 4 bytes for each key. A read by key then needs no
  * query for the key's claim. A hint may be missing or wrong, so all loops of a router share the table without a lock, and a
- * race may lose an update. See journal/read-batching.md.
+ * race may lose an update. See journal/read-batching.md and journal/router-wake-ups.md.
  */
 public final class ShardHints {
+    /** 32 MiB, which is about ten minutes of payouts at 12,000 a second. */
+    public static final int PROCESS_SLOT_COUNT = 1 << 23;
+
     static final int NO_SHARD = -1;
 
-    private static final int INITIAL_SLOT_COUNT = 1 << 10;
+    private static final int DEFAULT_SLOT_COUNT = 1 << 12;
 
-    /** 32 MiB, which is about ten minutes of payouts at 12,000 a second. */
-    static final int MAX_SLOT_COUNT = 1 << 23;
-
-    /** The table grows when one slot in this many is used. A key evicts any other key of its slot. */
-    private static final int SLOTS_PER_KEY = 16;
+    /** One missing hint costs a whole lookup a second round trip, so a key may use any slot of its bucket. */
+    private static final int BUCKET_SLOT_COUNT = 8;
 
     private static final int SHARD_MASK = 0xffff;
 
-    /** A slot is 0, or has a tag of the key's hash in its upper half and the shard in its lower half. */
-    private volatile int[] slots = new int[INITIAL_SLOT_COUNT];
+    /** A slot is 0, or has a tag of the key's hash in its upper half and the shard in its lower half. A bucket's newest is first. */
+    private final int[] slots;
 
-    private long updateCount;
+    /** Creates a small table, for a router that shares it with no other. */
+    ShardHints() {
+        this(DEFAULT_SLOT_COUNT);
+    }
+
+    public ShardHints(int slotCount) {
+        checkArgument(
+                slotCount >= BUCKET_SLOT_COUNT && Integer.bitCount(slotCount) == 1,
+                "slotCount must be a power of two from %s, was %s",
+                BUCKET_SLOT_COUNT,
+                slotCount);
+        slots = new int[slotCount];
+    }
 
     /** Returns the probable shard of the payout {@code idempotencyKey}, or {@link #NO_SHARD}. */
     int findShard(String idempotencyKey) {
         long hash = hashKey(idempotencyKey);
-        int[] current = slots;
-        int entry = current[getIndex(hash, current)];
-        return (entry & ~SHARD_MASK) == getTag(hash) ? entry & SHARD_MASK : NO_SHARD;
+        int entry = slots[findSlot(hash)];
+        return matchesTag(entry, hash) ? entry & SHARD_MASK : NO_SHARD;
     }
 
     void putShard(String idempotencyKey, int shard) {
-        int[] current = slots;
-        if (current.length < MAX_SLOT_COUNT && ++updateCount * SLOTS_PER_KEY > current.length) {
-            // An entry lacks the next bit of its hash, so it is copied into both halves.
-            int[] grown = Arrays.copyOf(current, 2 * current.length);
-            System.arraycopy(current, 0, grown, current.length, current.length);
-            slots = grown;
-            current = grown;
-        }
         long hash = hashKey(idempotencyKey);
-        current[getIndex(hash, current)] = getTag(hash) | shard;
+        int bucketStart = getBucketStart(hash);
+        System.arraycopy(slots, bucketStart, slots, bucketStart + 1, findSlot(hash) - bucketStart);
+        slots[bucketStart] = getTag(hash) | shard;
     }
 
     void removeShard(String idempotencyKey) {
-        int[] current = slots;
-        current[getIndex(hashKey(idempotencyKey), current)] = 0;
+        long hash = hashKey(idempotencyKey);
+        int slot = findSlot(hash);
+        if (matchesTag(slots[slot], hash)) {
+            slots[slot] = 0;
+        }
     }
 
-    int getSlotCount() {
-        return slots.length;
+    /** Returns the slot that has the tag of {@code hash}, or else the oldest of its bucket. */
+    private int findSlot(long hash) {
+        int slot = getBucketStart(hash);
+        int lastSlot = slot + BUCKET_SLOT_COUNT - 1;
+        while (slot < lastSlot && !matchesTag(slots[slot], hash)) {
+            slot++;
+        }
+        return slot;
     }
 
     private static long hashKey(String idempotencyKey) {
@@ -63,8 +78,12 @@ public final class ShardHints {
                 .asLong();
     }
 
-    private static int getIndex(long hash, int[] table) {
-        return (int) hash & (table.length - 1);
+    private int getBucketStart(long hash) {
+        return (int) hash & (slots.length - BUCKET_SLOT_COUNT);
+    }
+
+    private static boolean matchesTag(int entry, long hash) {
+        return (entry & ~SHARD_MASK) == getTag(hash);
     }
 
     /** Its highest bit is set, so that it matches no empty slot. */

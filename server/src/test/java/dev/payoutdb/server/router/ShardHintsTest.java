@@ -13,17 +13,17 @@ import org.junit.jupiter.api.Test;
 class ShardHintsTest {
     private static final int KEY_COUNT = 100_000;
 
-    private final ShardHints hints = new ShardHints();
+    private final ShardHints hints = new ShardHints(1 << 19);
     private final ModelCluster cluster = new ModelCluster();
 
     @Test
-    void keepsMostHintsWhileItGrows() {
+    void keepsNearlyAllHintsWhileAFifthOfItsSlotsAreUsed() {
         putKeys(KEY_COUNT);
 
         assertThat(IntStream.range(0, KEY_COUNT)
                         .filter(index -> hints.findShard("key-" + index) == index % ShardMap.BUCKET_COUNT)
                         .count())
-                .isGreaterThan(KEY_COUNT * 9 / 10);
+                .isGreaterThan(KEY_COUNT * 999 / 1_000);
     }
 
     @Test
@@ -37,11 +37,11 @@ class ShardHintsTest {
     }
 
     @Test
-    void boundsItsMemory() {
-        putKeys(ShardHints.MAX_SLOT_COUNT / 8);
+    void evictsTheOldestHintOfAFullBucket() { ShardHints bucket = new ShardHints(8);
 
-        assertThat(hints.getSlotCount()).isEqualTo(ShardHints.MAX_SLOT_COUNT);
-    }
+IntStream.rangeClosed(0, 8).forEach(index -> bucket.putShard("key-" + index, index));
+
+assertThat(IntStream.rangeClosed(0, 8).map(index -> bucket.findShard("key-" + index))).containsExactly(ShardHints.NO_SHARD, 1, 2, 3, 4, 5, 6, 7, 8); }
 
     @Test
     void readsNoClaimForAKeyThatItHasWrittenOrRead() {
