@@ -1,5 +1,6 @@
 package dev.payoutdb.server.process;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -80,7 +81,7 @@ final class RouterService implements Service {
             api = new ApiServer(
                     vertx, new ApiConfig(address.host(), address.port(), tls, credentials), context.metrics());
             for (int index = 0; index < loopCount; index++) {
-                startRouter(runtimes.get(index), connections.getNetwork(index));
+                startRouter(runtimes.get(index), connections.getNetwork(index), batching::isBatching);
             }
             new RouterWarmUp(
                             context.topologySource().getTopology(),
@@ -116,8 +117,8 @@ final class RouterService implements Service {
                         .setKeyPath(secrets.getHttpsPrivateKey().toString());
     }
 
-    private void startRouter(LoopRuntime runtime, Network network) {
-        Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network), shardHints));
+    private void startRouter(LoopRuntime runtime, Network network, BooleanSupplier isBatching) {
+        Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network), shardHints, isBatching));
         runtime.start(router::start);
         if (routers.isEmpty()) {
             RevocationSync revocations = new RevocationSync(runtime.getEnvironment(), api.getAuthenticator());

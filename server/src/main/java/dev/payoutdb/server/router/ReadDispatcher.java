@@ -124,14 +124,13 @@ final class ReadDispatcher {
     }
 
     void submit(ShardRead read) {
-        ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, loop.nanoTime()) : null;
+        long nowNanos = loop.nanoTime(); ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, nowNanos) : null;
         if (cached != null) {
             cacheAnswers.increment();
             read.listener.onAnswer(cached.result(), cached.nodeName());
             return;
         }
-        long nowMs = loop.monotonicMillis();
-        read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
+        long nowMs = Math.floorDiv(nowNanos, 1_000_000); read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
         pendingCount++;
         routeRead(read, nowMs);
     }

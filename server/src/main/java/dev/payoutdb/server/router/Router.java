@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -53,17 +54,17 @@ public final class Router {
     private final ShardHints hints;
 
     public Router(Environment loopEnvironment) {
-        this(loopEnvironment, new ShardHints());
+        this(loopEnvironment, new ShardHints(), () -> false);
     }
 
-    /** Creates a router that shares {@code hints} with those of the process's other loops. */
-    public Router(Environment loopEnvironment, ShardHints hints) {
+    /** Creates a router that shares {@code hints} with those of the process's other loops. {@code isBatching} is that of a {@link BatchingControl}. */
+    public Router(Environment loopEnvironment, ShardHints hints, BooleanSupplier isBatching) {
         this.hints = hints;
         this.environment = loopEnvironment.withNetwork(new RelayNetwork(loopEnvironment.network()));
         this.directory = new NodeDirectory(environment, this::onPrimaryChanged);
         this.control = new ControlClient(environment, directory);
         FutureTokenCheck futureTokens = new FutureTokenCheck(directory, control);
-        this.writes = new WriteDispatcher(environment, directory, futureTokens);
+        this.writes = new WriteDispatcher(environment, directory, futureTokens, isBatching);
         this.reads = new ReadDispatcher(environment, directory, futureTokens);
     }
 

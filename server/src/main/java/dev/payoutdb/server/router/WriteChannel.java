@@ -1,5 +1,7 @@
 package dev.payoutdb.server.router;
 
+import dev.payoutdb.core.topology.Setting;
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.core.proto.ClaimReply;
@@ -48,7 +50,10 @@ final class WriteChannel {
     /** The payouts in flight postpone a resend at this rate, so that copies cannot saturate a slow primary. */
     private static final int RESEND_BYTES_PER_MS = 512;
 
-    private static final long TICK_MS = 50;
+    /** While the router batches, writes leave once in this many times {@code router_batch_interval_ms}. */
+static final int FLUSH_INTERVAL_FACTOR = 3;
+
+private static final long TICK_MS = 50;
     private static final long FIRST_RESEND_MS = 1_000;
     private static final long MAX_RESEND_MS = 2_000;
     /** The shard is polled when a reply is this late, in case its primary was replaced. */
@@ -93,7 +98,7 @@ final class WriteChannel {
     private final int shard;
     private final WriteStage stage;
 
-    private final ShardOutages outages;
+    private final ShardOutages outages; private final BooleanSupplier isBatching;
 
     /** A batch is from one queue, so that it waits for no other shard's claims, and a small request for no large one. */
     private final SequencedMap<QueueKey, ArrayDeque<WriteSequence.Run>> queues = new LinkedHashMap<>();
@@ -101,12 +106,12 @@ final class WriteChannel {
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
     private long inFlightBytes;
-    private long lastReplyDelayMs;
+    private long lastReplyDelayMs; private long nextFlushAtMs = Long.MIN_VALUE;
     private final RequestIds requestIds;
     private final CoalescingTimer flushTimer;
     private final CoalescingTimer tickTimer;
 
-    WriteChannel(Environment environment, NodeDirectory directory, ShardOutages outages, int shard, WriteStage stage) {
+    WriteChannel(Environment environment, NodeDirectory directory, ShardOutages outages, int shard, WriteStage stage, BooleanSupplier isBatching) { this.isBatching = isBatching;
         this.outages = outages;
         this.environment = environment;
         this.loop = environment.loop();
@@ -135,10 +140,12 @@ final class WriteChannel {
     }
 
     private void scheduleFlush() {
-        if (!queues.isEmpty()) {
-            flushTimer.schedule(0, this::sendQueuedRuns);
-        }
-    }
+        if (!queues.isEmpty() && !flushTimer.isScheduled()) { long nowMs = loop.monotonicMillis();
+flushTimer.schedule(Math.max(nextFlushAtMs, nowMs) - nowMs, this::flushQueues); } }
+
+/** A busy router's writes share fewer messages, because the primary would hold them for its group commit in any case. */
+private void flushQueues() { sendQueuedRuns();
+if (isBatching.getAsBoolean()) { nextFlushAtMs = loop.monotonicMillis() + FLUSH_INTERVAL_FACTOR * environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS); } }
 
     private void sendQueuedRuns() {
         WriteTarget target = directory.findWriteTarget(shard);

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router;
 
+import java.util.function.BooleanSupplier;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.runtime.Environment;
@@ -25,15 +26,15 @@ final class WriteDispatcher {
     private int pendingCount;
     private long pendingBytes;
 
-    WriteDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
+    WriteDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens, BooleanSupplier isBatching) {
         this.futureTokens = futureTokens;
         this.directory = directory;
         this.environment = environment;
         outages = new ShardOutages(environment, directory);
         pendingCountByShard = new int[environment.getTopology().getShardCount()];
         for (int shard = 0; shard < pendingCountByShard.length; shard++) {
-            claimChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.CLAIM));
-            payoutChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.PAYOUT));
+            claimChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.CLAIM, isBatching));
+            payoutChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.PAYOUT, isBatching));
         }
     }
 

@@ -35,8 +35,8 @@ final class ModelCluster {
         this(seed, settings, false);
     }
 
-    /** If {@code batchesReads}, the router holds its reads back to send them together, as it does under load. */
-    ModelCluster(long seed, Map<Setting, Long> settings, boolean batchesReads) {
+    /** If {@code isBatching}, the router holds its reads and writes back to send them together, as it does under load. */
+    ModelCluster(long seed, Map<Setting, Long> settings, boolean isBatching) {
         List<ProcessSpec> processes = new ArrayList<>();
         processes.add(new ProcessSpec(ROUTER, ProcessKind.ROUTER, "east", ProcessSpec.NO_SHARD, ""));
         for (int index = 0; index < 10; index++) {
@@ -48,10 +48,9 @@ final class ModelCluster {
         runtime = new VirtualRuntime(topology, seed);
         Environment environment = runtime.createEnvironment(ROUTER);
         router = new Router(
-                batchesReads
+                isBatching
                         ? environment.withNetwork(new SharedConnections(List.of(environment), () -> true).getNetwork(0))
-                        : environment,
-                hints);
+                        : environment, hints, () -> isBatching);
         router.start();
         for (int index = 0; index < 2; index++) {
             ModelShard shard = new ModelShard(runtime);
