@@ -1,6 +1,5 @@
 package dev.payoutdb.server.process;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -118,7 +118,8 @@ final class RouterService implements Service {
     }
 
     private void startRouter(LoopRuntime runtime, Network network, BooleanSupplier isBatching) {
-        Router router = runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network), shardHints, isBatching));
+        Router router =
+                runtime.call(() -> new Router(runtime.getEnvironment().withNetwork(network), shardHints, isBatching));
         runtime.start(router::start);
         if (routers.isEmpty()) {
             RevocationSync revocations = new RevocationSync(runtime.getEnvironment(), api.getAuthenticator());

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ final class NodeDirectory {
 
         long candidateEpoch;
         long candidateSinceMs;
+        /** When {@link #epoch} replaced an earlier one that this router knew. */
+        OptionalLong failedOverAtMs = OptionalLong.empty();
+
         long polledAtMs;
         long nextPollAtMs;
         /** The callbacks that wait for the primary's status, by the request ID of their query. */
@@ -255,6 +259,9 @@ final class NodeDirectory {
         boolean newEpoch =
                 status.getEpoch() > entry.epoch && !status.getPrimary().isEmpty();
         if (newEpoch) {
+            if (entry.epoch != 0) {
+                entry.failedOverAtMs = OptionalLong.of(loop.monotonicMillis());
+            }
             entry.epoch = status.getEpoch();
             entry.primaryName = status.getPrimary();
             entry.primary = nodesByName.get(entry.primaryName);
@@ -324,7 +331,9 @@ final class NodeDirectory {
         return path;
     }
 
-    private @Nullable NodeState findServingPrimary(int shard) {
+    /** Returns the primary of {@code shard} if it has that role, and answers directly or through a gateway. */
+    @Nullable
+    NodeState findServingPrimary(int shard) {
         NodeState primary = findPrimary(shard);
         return primary != null
                         && primary.hasRole(NodeStatus.Role.PRIMARY)
@@ -355,6 +364,11 @@ final class NodeDirectory {
     /** Returns the newest epoch of {@code shard} whose primary is known, or 0. */
     long getEpoch(int shard) {
         return shards.get(shard).epoch;
+    }
+
+    boolean hasFailedOverWithin(int shard, long durationMs) {
+        OptionalLong failedOverAtMs = shards.get(shard).failedOverAtMs;
+        return failedOverAtMs.isPresent() && loop.monotonicMillis() - failedOverAtMs.getAsLong() < durationMs;
     }
 
     KnownHistory getHistory(int shard) {

@@ -76,6 +76,7 @@ final class ReadDispatcher {
     private final ReplicaSelector selector;
     private final HiddenPauseClock pauseClock;
     private final ReadCache cache;
+    private final HeldReads heldReads;
     private final Map<String, Batch> openBatchesByPath = new HashMap<>();
     private final List<Batch> unsentBatches = new ArrayList<>();
     private final Map<Long, Batch> sentBatches = new LinkedHashMap<>();
@@ -89,7 +90,8 @@ final class ReadDispatcher {
     private final CoalescingTimer sweepTimer;
     private boolean hedgingDeferred;
 
-    ReadDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens) {
+    ReadDispatcher(
+            Environment environment, NodeDirectory directory, ShardOutages outages, FutureTokenCheck futureTokens) {
         this.futureTokens = futureTokens;
         this.environment = environment;
         this.loop = environment.loop();
@@ -98,6 +100,7 @@ final class ReadDispatcher {
         this.selector = new ReplicaSelector(directory);
         this.pauseClock = new HiddenPauseClock(environment.loop());
         this.cache = new ReadCache(directory, pauseClock);
+        this.heldReads = new HeldReads(loop, directory, outages, this::restartRead, this::refuseHeldRead);
         this.requestIds = new RequestIds(environment.createRandomId());
         MeterRegistry metrics = environment.metrics();
         this.followerAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "replica");
@@ -124,13 +127,15 @@ final class ReadDispatcher {
     }
 
     void submit(ShardRead read) {
-        long nowNanos = loop.nanoTime(); ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, nowNanos) : null;
+        long nowNanos = loop.nanoTime();
+        ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, nowNanos) : null;
         if (cached != null) {
             cacheAnswers.increment();
             read.listener.onAnswer(cached.result(), cached.nodeName());
             return;
         }
-        long nowMs = Math.floorDiv(nowNanos, 1_000_000); read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
+        long nowMs = Math.floorDiv(nowNanos, 1_000_000);
+        read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
         pendingCount++;
         routeRead(read, nowMs);
     }
@@ -158,8 +163,49 @@ final class ReadDispatcher {
             }
         }
         if (read.openAttemptCount == 0) {
+            holdOrRefuseRead(read);
+        }
+    }
+
+    private void holdOrRefuseRead(ShardRead read) {
+        if (read.isHeld) {
+            return;
+        }
+        read.isHeld = heldReads.tryHold(read);
+        if (!read.isHeld) {
             refuseRead(read);
         }
+    }
+
+    private void refuseHeldRead(ShardRead read) {
+        if (!read.finished) {
+            refuseRead(read);
+        }
+    }
+
+    private void restartRead(ShardRead read) {
+        if (!read.finished) {
+            long nowMs = loop.monotonicMillis();
+            read.isHeld = false;
+            read.forgetAttempts();
+            read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
+            routeRead(read, nowMs);
+        }
+    }
+
+    /** Restarts the reads that wait for a primary of {@code shard}, or for the reply of its former one. */
+    void onPrimaryChanged(int shard) {
+        for (Batch batch : sentBatches.values()) {
+            if (batch.toPrimary && batch.node.shard == shard && !batch.node.equals(directory.findPrimary(shard))) {
+                for (int index = 0; index < batch.reads.size(); index++) {
+                    ShardRead read = endAttempt(batch, index, true);
+                    if (read != null && !read.isHeld) {
+                        restartRead(read);
+                    }
+                }
+            }
+        }
+        heldReads.releaseReads();
     }
 
     /** Followers that share this router's side of a cut can prove nothing, so they are not asked first. */
@@ -334,7 +380,7 @@ final class ReadDispatcher {
                 batch.firstDeadlineMs = Math.min(batch.firstDeadlineMs, read.deadlineMs);
             } else if (endAttempt(batch, index, false) != null && !requireNonNull(read).finished) {
                 read.lastRefusal = ReadResult.Status.UNAVAILABLE;
-                refuseRead(read);
+                holdOrRefuseRead(read);
             }
         }
     }

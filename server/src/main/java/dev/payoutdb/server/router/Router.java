@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router;
 
-import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ public final class Router {
         this.control = new ControlClient(environment, directory);
         FutureTokenCheck futureTokens = new FutureTokenCheck(directory, control);
         this.writes = new WriteDispatcher(environment, directory, futureTokens, isBatching);
-        this.reads = new ReadDispatcher(environment, directory, futureTokens);
+        this.reads = new ReadDispatcher(environment, directory, writes.outages, futureTokens);
     }
 
     /** Installs the network's receiver, and begins to poll the nodes. */
@@ -99,6 +99,7 @@ public final class Router {
 
     private void onPrimaryChanged(int shard) {
         writes.onPrimaryChanged(shard);
+        reads.onPrimaryChanged(shard);
         control.resendPayFileRequests(shard);
     }
 

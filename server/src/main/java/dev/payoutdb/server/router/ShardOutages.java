@@ -45,9 +45,12 @@ final class ShardOutages {
 
     /** Returns whether the writes that need {@code shard} are refused at once. */
     boolean isDown(int shard) {
-        return outageMsByShard[shard] >= MIN_HOLD_MS
-                && outageMsByShard[shard] >= 2 * environment.getSetting(Setting.FAILURE_TIMEOUT_MS)
-                && !directory.isWritable(shard);
+        return outageMsByShard[shard] >= getHoldLimitMs() && !directory.isWritable(shard);
+    }
+
+    /** Returns how long a failover may take. */
+    long getHoldLimitMs() {
+        return Math.max(MIN_HOLD_MS, 2 * environment.getSetting(Setting.FAILURE_TIMEOUT_MS));
     }
 
     /** Returns whether {@code shard} is down and has no primary that could list it. */

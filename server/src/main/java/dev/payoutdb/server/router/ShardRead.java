@@ -58,6 +58,7 @@ final class ShardRead {
     boolean waitTimedOut;
 
     boolean reachedPrimary;
+    boolean isHeld;
     boolean finished;
 
     ShardRead(
@@ -77,6 +78,14 @@ final class ShardRead {
 
     long getStrictestLimitMs() {
         return Math.min(maxStalenessMs, absenceMaxStalenessMs);
+    }
+
+    /** Makes every node eligible again. */
+    void forgetAttempts() {
+        triedNodes.clear();
+        lastRefusal = ReadResult.Status.UNAVAILABLE;
+        waitTimedOut = false;
+        reachedPrimary = false;
     }
 
     void recordRefusal(ReadResult.Status status, long elapsedMs) {

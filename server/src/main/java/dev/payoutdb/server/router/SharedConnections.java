@@ -28,9 +28,9 @@ public final class SharedConnections {
     static final int READ_INTERVAL_FACTOR = 3;
 
     /** A request with this many queries gains less from sharing a message than two handoffs between loops cost. */
-static final int MIN_LARGE_READ_QUERY_COUNT = 64;
+    static final int MIN_LARGE_READ_QUERY_COUNT = 64;
 
-private record HeldMessage(String node, Envelope envelope) {}
+    private record HeldMessage(String node, Envelope envelope) {}
 
     private final List<LoopNetwork> networks;
     private final BooleanSupplier isBatching;
@@ -44,9 +44,11 @@ private record HeldMessage(String node, Envelope envelope) {}
         return networks.get(loopIndex);
     }
 
-    private static boolean isLargeRead(Envelope envelope) { return envelope.getReadRequest().getQueriesCount() >= MIN_LARGE_READ_QUERY_COUNT; }
+    private static boolean isLargeRead(Envelope envelope) {
+        return envelope.getReadRequest().getQueriesCount() >= MIN_LARGE_READ_QUERY_COUNT;
+    }
 
-/** All its fields belong to one loop's thread. */
+    /** All its fields belong to one loop's thread. */
     private final class LoopNetwork implements Network {
         private final Environment environment;
         private final EventLoop loop;
@@ -79,8 +81,15 @@ private record HeldMessage(String node, Envelope envelope) {}
         @Override
         public void send(String peer, Envelope envelope) {
             switch (envelope.getMessageCase()) {
-                case READ_REQUEST -> { if (isLargeRead(envelope)) { sendDirectly(peer, envelope); } else { sendThroughOwner(peer, envelope); } }
-case STATUS_QUERY -> sendThroughOwner(peer, envelope); case CLAIM_REQUEST, WRITE_REQUEST -> sendDirectly(peer, envelope);
+                case READ_REQUEST -> {
+                    if (isLargeRead(envelope)) {
+                        sendDirectly(peer, envelope);
+                    } else {
+                        sendThroughOwner(peer, envelope);
+                    }
+                }
+                case STATUS_QUERY -> sendThroughOwner(peer, envelope);
+                case CLAIM_REQUEST, WRITE_REQUEST -> sendDirectly(peer, envelope);
                 default -> ownNetwork.send(peer, envelope);
             }
         }

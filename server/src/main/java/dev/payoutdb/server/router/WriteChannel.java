@@ -1,7 +1,5 @@
 package dev.payoutdb.server.router;
 
-import dev.payoutdb.core.topology.Setting;
-import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.payoutdb.core.proto.ClaimReply;
@@ -11,6 +9,7 @@ import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.protocol.RelayNetwork;
 import dev.payoutdb.server.protocol.RequestIds;
 import java.util.ArrayDeque;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -51,9 +51,9 @@ final class WriteChannel {
     private static final int RESEND_BYTES_PER_MS = 512;
 
     /** While the router batches, writes leave once in this many times {@code router_batch_interval_ms}. */
-static final int FLUSH_INTERVAL_FACTOR = 3;
+    static final int FLUSH_INTERVAL_FACTOR = 3;
 
-private static final long TICK_MS = 50;
+    private static final long TICK_MS = 50;
     private static final long FIRST_RESEND_MS = 1_000;
     private static final long MAX_RESEND_MS = 2_000;
     /** The shard is polled when a reply is this late, in case its primary was replaced. */
@@ -98,7 +98,8 @@ private static final long TICK_MS = 50;
     private final int shard;
     private final WriteStage stage;
 
-    private final ShardOutages outages; private final BooleanSupplier isBatching;
+    private final ShardOutages outages;
+    private final BooleanSupplier isBatching;
 
     /** A batch is from one queue, so that it waits for no other shard's claims, and a small request for no large one. */
     private final SequencedMap<QueueKey, ArrayDeque<WriteSequence.Run>> queues = new LinkedHashMap<>();
@@ -106,12 +107,20 @@ private static final long TICK_MS = 50;
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private int inFlightWriteCount;
     private long inFlightBytes;
-    private long lastReplyDelayMs; private long nextFlushAtMs = Long.MIN_VALUE;
+    private long lastReplyDelayMs;
+    private long nextFlushAtMs = Long.MIN_VALUE;
     private final RequestIds requestIds;
     private final CoalescingTimer flushTimer;
     private final CoalescingTimer tickTimer;
 
-    WriteChannel(Environment environment, NodeDirectory directory, ShardOutages outages, int shard, WriteStage stage, BooleanSupplier isBatching) { this.isBatching = isBatching;
+    WriteChannel(
+            Environment environment,
+            NodeDirectory directory,
+            ShardOutages outages,
+            int shard,
+            WriteStage stage,
+            BooleanSupplier isBatching) {
+        this.isBatching = isBatching;
         this.outages = outages;
         this.environment = environment;
         this.loop = environment.loop();
@@ -140,12 +149,20 @@ private static final long TICK_MS = 50;
     }
 
     private void scheduleFlush() {
-        if (!queues.isEmpty() && !flushTimer.isScheduled()) { long nowMs = loop.monotonicMillis();
-flushTimer.schedule(Math.max(nextFlushAtMs, nowMs) - nowMs, this::flushQueues); } }
+        if (!queues.isEmpty() && !flushTimer.isScheduled()) {
+            long nowMs = loop.monotonicMillis();
+            flushTimer.schedule(Math.max(nextFlushAtMs, nowMs) - nowMs, this::flushQueues);
+        }
+    }
 
-/** A busy router's writes share fewer messages, because the primary would hold them for its group commit in any case. */
-private void flushQueues() { sendQueuedRuns();
-if (isBatching.getAsBoolean()) { nextFlushAtMs = loop.monotonicMillis() + FLUSH_INTERVAL_FACTOR * environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS); } }
+    /** A busy router's writes share fewer messages, because the primary would hold them for its group commit in any case. */
+    private void flushQueues() {
+        sendQueuedRuns();
+        if (isBatching.getAsBoolean()) {
+            nextFlushAtMs = loop.monotonicMillis()
+                    + FLUSH_INTERVAL_FACTOR * environment.getSetting(Setting.ROUTER_BATCH_INTERVAL_MS);
+        }
+    }
 
     private void sendQueuedRuns() {
         WriteTarget target = directory.findWriteTarget(shard);

@@ -1,12 +1,12 @@
 package dev.payoutdb.server.router;
 
-import java.util.function.BooleanSupplier;
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.ClaimTarget;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Holds a router's write channels, and bounds the writes that are in progress. */
 final class WriteDispatcher {
@@ -26,7 +26,11 @@ final class WriteDispatcher {
     private int pendingCount;
     private long pendingBytes;
 
-    WriteDispatcher(Environment environment, NodeDirectory directory, FutureTokenCheck futureTokens, BooleanSupplier isBatching) {
+    WriteDispatcher(
+            Environment environment,
+            NodeDirectory directory,
+            FutureTokenCheck futureTokens,
+            BooleanSupplier isBatching) {
         this.futureTokens = futureTokens;
         this.directory = directory;
         this.environment = environment;

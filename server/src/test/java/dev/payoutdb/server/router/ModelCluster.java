@@ -50,7 +50,9 @@ final class ModelCluster {
         router = new Router(
                 isBatching
                         ? environment.withNetwork(new SharedConnections(List.of(environment), () -> true).getNetwork(0))
-                        : environment, hints, () -> isBatching);
+                        : environment,
+                hints,
+                () -> isBatching);
         router.start();
         for (int index = 0; index < 2; index++) {
             ModelShard shard = new ModelShard(runtime);

@@ -22,6 +22,8 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadRoutingTest {
     private static final String ACCOUNT = createId("account", 0);
@@ -272,6 +274,42 @@ class ReadRoutingTest {
                                 .result())
                         .code())
                 .isEqualTo(ErrorCode.TOKEN_NOT_REACHED);
+    }
+
+    /** The read arrives before or after the router suspects the primary, and the failover ends before or after its timeout. */
+    @ParameterizedTest
+    @CsvSource({"0, 600", "0, 3000", "2200, 500"})
+    void readThatNeedsThePrimaryWaitsForTheNextOne(long arrivalDelayMs, long failoverDelayMs) {
+        cluster.setStalled(true);
+        SessionToken token = cluster.pay(KEY, ACCOUNT);
+        runtime.runFor(5_000);
+        runtime.pausedProcesses.add(PRIMARY);
+        runtime.runFor(arrivalDelayMs);
+        List<Response<StoredAccount>> responses = new ArrayList<>();
+        cluster.router.readAccount(ACCOUNT, withToken(token), responses::add);
+        runtime.runFor(failoverDelayMs);
+        assertThat(responses).isEmpty();
+
+        cluster.failOver(0, 1, false);
+        runtime.runFor(700);
+
+        assertThat(responses).hasSize(1);
+        assertThat(getValue(responses.getFirst().result()).getPayoutCount()).isOne();
+        assertThat(cluster.router.getPendingQueryCount()).isZero();
+    }
+
+    @Test
+    void readsOfAShardWithoutAPrimaryAreHeldOnlyAsLongAsWrites() {
+        runtime.pausedProcesses.add(PRIMARY);
+        long deathMs = runtime.getNowMs();
+        getError(cluster.readAccount(ACCOUNT, withBudget(0)).result());
+        assertThat(runtime.getNowMs() - deathMs).isBetween(4_000L, 5_100L);
+
+        runtime.runFor(2_000);
+        long arrivalMs = runtime.getNowMs();
+        getError(cluster.readAccount(ACCOUNT, withBudget(0)).result());
+        assertThat(runtime.getNowMs() - arrivalMs).isLessThan(300);
+        assertThat(cluster.router.getPendingQueryCount()).isZero();
     }
 
     @Test

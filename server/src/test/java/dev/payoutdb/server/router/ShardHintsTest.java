@@ -37,11 +37,14 @@ class ShardHintsTest {
     }
 
     @Test
-    void evictsTheOldestHintOfAFullBucket() { ShardHints bucket = new ShardHints(8);
+    void evictsTheOldestHintOfAFullBucket() {
+        ShardHints bucket = new ShardHints(8);
 
-IntStream.rangeClosed(0, 8).forEach(index -> bucket.putShard("key-" + index, index));
+        IntStream.rangeClosed(0, 8).forEach(index -> bucket.putShard("key-" + index, index));
 
-assertThat(IntStream.rangeClosed(0, 8).map(index -> bucket.findShard("key-" + index))).containsExactly(ShardHints.NO_SHARD, 1, 2, 3, 4, 5, 6, 7, 8); }
+        assertThat(IntStream.rangeClosed(0, 8).map(index -> bucket.findShard("key-" + index)))
+                .containsExactly(ShardHints.NO_SHARD, 1, 2, 3, 4, 5, 6, 7, 8);
+    }
 
     @Test
     void readsNoClaimForAKeyThatItHasWrittenOrRead() {

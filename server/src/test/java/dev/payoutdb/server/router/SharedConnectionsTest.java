@@ -1,12 +1,11 @@
 package dev.payoutdb.server.router;
 
-import java.util.Collections;
-import dev.payoutdb.core.proto.ReadQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.NodeStatus;
+import dev.payoutdb.core.proto.ReadQuery;
 import dev.payoutdb.core.proto.ReadReply;
 import dev.payoutdb.core.proto.ReadRequest;
 import dev.payoutdb.core.proto.WriteReply;
@@ -14,6 +13,7 @@ import dev.payoutdb.core.proto.WriteRequest;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -126,14 +126,26 @@ class SharedConnectionsTest {
     }
 
     @Test
-void sendsALargeReadAtOnceOnItsOwnConnection() {
-batching = true; other.connectedPeers.add(NODE);
-connections.getNetwork(0).send(NODE, createEnvelope(1).setReadRequest(ReadRequest.newBuilder().addAllQueries(Collections.nCopies(SharedConnections.MIN_LARGE_READ_QUERY_COUNT, ReadQuery.getDefaultInstance()))).build());
+    void sendsALargeReadAtOnceOnItsOwnConnection() {
+        batching = true;
+        other.connectedPeers.add(NODE);
+        connections
+                .getNetwork(0)
+                .send(
+                        NODE,
+                        createEnvelope(1)
+                                .setReadRequest(ReadRequest.newBuilder()
+                                        .addAllQueries(Collections.nCopies(
+                                                SharedConnections.MIN_LARGE_READ_QUERY_COUNT,
+                                                ReadQuery.getDefaultInstance())))
+                                .build());
 
-assertThat(other.sentIds).containsExactly(1L); assertThat(owner.sentIds).isEmpty(); }
+        assertThat(other.sentIds).containsExactly(1L);
+        assertThat(owner.sentIds).isEmpty();
+    }
 
-@Test
-void sendsAWriteThroughTheOwnerOnlyUntilItsLoopIsConnected() {
+    @Test
+    void sendsAWriteThroughTheOwnerOnlyUntilItsLoopIsConnected() {
         batching = true;
         send(0, createEnvelope(1).setWriteRequest(WriteRequest.getDefaultInstance()));
         send(0, createEnvelope(2).setWriteRequest(WriteRequest.getDefaultInstance()));

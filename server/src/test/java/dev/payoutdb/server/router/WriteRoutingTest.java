@@ -1,6 +1,5 @@
 package dev.payoutdb.server.router;
 
-import java.util.Map;
 import static dev.payoutdb.server.router.ModelCluster.NO_TOKEN;
 import static dev.payoutdb.server.router.ModelCluster.createId;
 import static dev.payoutdb.server.router.ModelCluster.createPayout;
@@ -17,6 +16,7 @@ import dev.payoutdb.core.session.SessionToken;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,19 +36,25 @@ class WriteRoutingTest {
     }
 
     @Test
-void sendsTheClaimsOfAnIntervalInOneMessageWhileBatching() {
-ModelCluster busy = new ModelCluster(1, Map.of(), true);
-List<BatchResponse<WrittenPayout>> responses = new ArrayList<>();
-for (int index = 0; index <= WriteChannel.FLUSH_INTERVAL_FACTOR; index++) {
-busy.runtime.runFor(index > 1 ? 1 : 0);
-busy.router.writePayouts(List.of(createPayout(createId("key" + index, 1), ACCOUNT, 100)), NO_TOKEN, responses::add); }
-busy.runtime.runFor(1_000);
+    void sendsTheClaimsOfAnIntervalInOneMessageWhileBatching() {
+        ModelCluster busy = new ModelCluster(1, Map.of(), true);
+        List<BatchResponse<WrittenPayout>> responses = new ArrayList<>();
+        for (int index = 0; index <= WriteChannel.FLUSH_INTERVAL_FACTOR; index++) {
+            busy.runtime.runFor(index > 1 ? 1 : 0);
+            busy.router.writePayouts(
+                    List.of(createPayout(createId("key" + index, 1), ACCOUNT, 100)), NO_TOKEN, responses::add);
+        }
+        busy.runtime.runFor(1_000);
 
-assertThat(responses).hasSize(WriteChannel.FLUSH_INTERVAL_FACTOR + 1).allSatisfy(response -> getValue(response.results().getFirst()));
-assertThat(busy.runtime.countMessages(message -> message.envelope().hasClaimRequest())).isEqualTo(2); }
+        assertThat(responses)
+                .hasSize(WriteChannel.FLUSH_INTERVAL_FACTOR + 1)
+                .allSatisfy(response -> getValue(response.results().getFirst()));
+        assertThat(busy.runtime.countMessages(message -> message.envelope().hasClaimRequest()))
+                .isEqualTo(2);
+    }
 
-@Test
-void replayCarriesATokenThatCoversTheOriginalWrite() {
+    @Test
+    void replayCarriesATokenThatCoversTheOriginalWrite() {
         SessionToken token = cluster.pay(KEY, ACCOUNT);
         BatchResponse<WrittenPayout> replay = cluster.write(NO_TOKEN, PAYOUT);
         assertThat(getValue(replay.results().getFirst()).replayed()).isTrue();

@@ -24,9 +24,9 @@ import java.util.concurrent.TimeUnit;
 final class ReadScheduler {
     private static final long MIN_SLICE_NANOS = 500_000;
     /** Each slice ends with a reply, and so with a wake-up of the router. */
-private static final long MIN_FOLLOWER_SLICE_NANOS = 2_000_000;
+    private static final long MIN_FOLLOWER_SLICE_NANOS = 2_000_000;
 
-private static final long PRIMARY_SLICE_NANOS = 1_000_000;
+    private static final long PRIMARY_SLICE_NANOS = 1_000_000;
     private static final long MAX_SLICE_NANOS = 20_000_000;
     /** While commits keep a primary's loop busy, reads get their share divided by this. */
     private static final long BUSY_SHARE_DIVISOR = 4;
@@ -154,7 +154,10 @@ private static final long PRIMARY_SLICE_NANOS = 1_000_000;
                             PRIMARY_SLICE_NANOS,
                             MAX_SLICE_NANOS)
                     : MAX_SLICE_NANOS;
-            long sliceNanos = Math.clamp(startNanos - sliceEndNanos, host.isPrimary() ? MIN_SLICE_NANOS : MIN_FOLLOWER_SLICE_NANOS, maxSliceNanos);
+            long sliceNanos = Math.clamp(
+                    startNanos - sliceEndNanos,
+                    host.isPrimary() ? MIN_SLICE_NANOS : MIN_FOLLOWER_SLICE_NANOS,
+                    maxSliceNanos);
             runReads(startNanos, sharePercent == 0 ? Long.MAX_VALUE : sliceNanos);
             diskReads.startTasks(this::enqueueReads);
         }
