@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One read of consecutive chunks through an index. It merges the file reads of runs that lie close together. */
 final class ChunkReader {
     /** Copying this many bytes of other shards' entries costs about as much as another system call. */
-    private static final int MAX_SKIPPED_BYTES = 2 << 10;
+    static final int MAX_SKIPPED_BYTES = 2 << 10;
 
     private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -18,6 +18,7 @@ final class ChunkReader {
     private static final int MAX_FOREIGN_BYTES = 8 << 20;
 
     private final Journal journal;
+    private final ChunkReadAhead readAhead;
     private final ChunkIndex index;
     private final int shard;
     private final long endPosition;
@@ -27,8 +28,16 @@ final class ChunkReader {
     private long foreignBytes;
 
     /** Prepares a read of {@code (afterPosition, endPosition]}, which must be retained. */
-    ChunkReader(Journal journal, ChunkIndex index, int shard, long afterPosition, long endPosition, int maxBytes) {
+    ChunkReader(
+            Journal journal,
+            ChunkReadAhead readAhead,
+            ChunkIndex index,
+            int shard,
+            long afterPosition,
+            long endPosition,
+            int maxBytes) {
         this.journal = journal;
+        this.readAhead = readAhead;
         this.index = index;
         this.shard = shard;
         this.endPosition = endPosition;
@@ -51,6 +60,14 @@ final class ChunkReader {
             ChunkRun run = index.getRun(i);
             if (run.isDamaged()) {
                 break;
+            }
+            for (LogChunk chunk : readAhead.findChunks(run)) {
+                if (position >= run.lastPosition() || !needsMore() || !acceptChunk(chunk, chunk.getSerializedSize())) {
+                    break;
+                }
+            }
+            if (position >= run.lastPosition() || !needsMore()) {
+                continue;
             }
             if (extent == null || !extent.containsRun(run)) {
                 extent = journal.findInMemory(run.address());
@@ -88,17 +105,19 @@ final class ChunkReader {
     }
 
     private boolean acceptEntry(@Nullable Entry entry) {
-        if (entry == null) {
-            return false;
-        }
-        LogChunk chunk = entry.parsePayload(LogChunk.parser());
+        return entry != null
+                && acceptChunk(
+                        entry.parsePayload(LogChunk.parser()), entry.payload().size());
+    }
+
+    private boolean acceptChunk(LogChunk chunk, int byteCount) {
         if (chunk.getFirstPosition() > position + 1) {
             return false;
         }
         if (Protos.getLastPosition(chunk) > position) {
             chunks.add(chunk);
             position = Protos.getLastPosition(chunk);
-            remainingBytes -= entry.payload().size();
+            remainingBytes -= byteCount;
         }
         return true;
     }

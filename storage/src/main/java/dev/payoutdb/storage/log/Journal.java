@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Journal {
     private static final int INITIAL_BUFFER_BYTES = 64 << 10;
-    /** With this much in the open buffer, a write starts although nobody has asked for an fsync. */
+    /** With this much not yet durable, a write starts although nobody has asked for an fsync. */
     private static final int BACKGROUND_WRITE_BYTES = 1 << 20;
     /** With this much not yet durable, an append blocks until the disk has caught up. */
     private static final int MAX_UNSYNCED_BYTES = 16 << 20;
@@ -83,6 +83,7 @@ final class Journal {
     private long emptyWriteEndAddress;
 
     private final CoalescingTimer idleCheckTimer;
+    private final BulkBuffers bulkBuffers;
     private boolean flushing;
     private boolean closed;
 
@@ -95,6 +96,7 @@ final class Journal {
             SegmentListener segmentListener) {
         this.loop = loop;
         idleCheckTimer = new CoalescingTimer(loop::schedule);
+        bulkBuffers = new BulkBuffers(loop);
         this.segmentBytes = segmentBytes;
         this.segments = segments;
         this.segmentListener = segmentListener;
@@ -140,7 +142,7 @@ final class Journal {
         long address = endAddress;
         Entry.encode(openBuffer, segment.getHeader().salt(), address - segment.getStartAddress(), type, shard, payload);
         endAddress += size;
-        if (openBuffer.position() >= BACKGROUND_WRITE_BYTES) {
+        if (endAddress - durableAddress >= BACKGROUND_WRITE_BYTES) {
             scheduleFlush();
         }
         if (startsSegment) {
@@ -241,7 +243,7 @@ final class Journal {
             advanceDurableAddress(flushedAddress);
             SyncRequest lastRequest = syncRequests.peekLast();
             if ((lastRequest != null && lastRequest.address() > durableAddress)
-                    || openBuffer.position() >= BACKGROUND_WRITE_BYTES) {
+                    || endAddress - durableAddress >= BACKGROUND_WRITE_BYTES) {
                 scheduleFlush();
             }
             scheduleIdleCheck();
@@ -281,8 +283,9 @@ final class Journal {
         durableAddress = Math.max(durableAddress, address);
         while (groupMemoryBytes > Math.min(MAX_CACHE_BYTES, segmentBytes)
                 && groupsByAddress.firstEntry().getValue().getEndAddress() <= durableAddress) {
-            groupMemoryBytes -=
-                    groupsByAddress.pollFirstEntry().getValue().bytes().limit() + GROUP_OVERHEAD_BYTES;
+            ByteBuffer bytes = groupsByAddress.pollFirstEntry().getValue().bytes();
+            groupMemoryBytes -= bytes.limit() + GROUP_OVERHEAD_BYTES;
+            bulkBuffers.releaseBuffer(bytes);
         }
         deleteObsoleteSegments();
     }
@@ -309,20 +312,33 @@ final class Journal {
         if (size == 0) {
             return;
         }
-        ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(openBuffer.array(), size));
+        boolean keepsBuffer = size >= BACKGROUND_WRITE_BYTES;
+        ByteBuffer bytes = keepsBuffer ? openBuffer.flip() : ByteBuffer.wrap(Arrays.copyOf(openBuffer.array(), size));
         WriteGroup group = new WriteGroup(segments.getNewest(), endAddress - size, bytes);
         groupsByAddress.put(group.address(), group);
         groupMemoryBytes += size + GROUP_OVERHEAD_BYTES;
         writer.enqueue(group);
-        openBuffer = openBuffer.capacity() > BACKGROUND_WRITE_BYTES
+        if (!keepsBuffer) {
+            bulkBuffers.releaseBuffer(openBuffer);
+        }
+        openBuffer = openBuffer.capacity() >= BACKGROUND_WRITE_BYTES
                 ? ByteBuffer.allocate(INITIAL_BUFFER_BYTES)
                 : openBuffer.clear();
     }
 
     private void reserveBuffer(int size) {
+        if (openBuffer.remaining() < size && openBuffer.capacity() >= BulkBuffers.BUFFER_BYTES) {
+            sealOpenBuffer();
+        }
         if (openBuffer.remaining() < size) {
-            int capacity = Math.max(2 * openBuffer.capacity(), openBuffer.position() + size);
-            openBuffer = ByteBuffer.allocate(capacity).put(openBuffer.flip());
+            int requiredBytes = openBuffer.position() + size;
+            int capacity = Math.max(2 * openBuffer.capacity(), requiredBytes);
+            // A commit of a few full chunks needs no bulk buffer, but an append behind a large write begins a long
+            // series.
+            boolean isBulk =
+                    capacity >= BACKGROUND_WRITE_BYTES || endAddress - durableAddress >= BACKGROUND_WRITE_BYTES;
+            ByteBuffer larger = isBulk ? bulkBuffers.takeBuffer(requiredBytes) : ByteBuffer.allocate(capacity);
+            openBuffer = larger.put(openBuffer.flip());
         }
     }
 

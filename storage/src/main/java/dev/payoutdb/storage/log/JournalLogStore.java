@@ -45,7 +45,8 @@ public final class JournalLogStore implements LogStore {
                 new JournalRecovery(segments, damage, denseRunCount).replaySegments(indexFile, endAddress);
         journal = new Journal(disk, loop, segmentBytes, segments, endAddress, new SegmentStart());
         compactor = new Compactor(journal, segments, segmentBytes, logs.values());
-        context = new JournalShardLog.Context(disk, journal, segments, damage, denseRunCount, compactor::startPass);
+        context =
+                new JournalShardLog.Context(loop, disk, journal, segments, damage, denseRunCount, compactor::startPass);
         verifier = new JournalVerifier(loop, context, logs.values());
         for (ShardReplay replay : replays) {
             JournalShardLog log = replay.createLog(context);

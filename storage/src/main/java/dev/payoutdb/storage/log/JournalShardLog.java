@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogSummary;
 import dev.payoutdb.core.runtime.Disk;
+import dev.payoutdb.core.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,6 +27,7 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
      * @param denseRunCount the number of runs in all indexes from which appended chunks share runs
      */
     record Context(
+            EventLoop loop,
             Disk disk,
             Journal journal,
             SegmentSet segments,
@@ -41,6 +43,7 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
     private final Context context;
     private final Journal journal;
     private final SegmentSet segments;
+    private final ChunkReadAhead readAhead;
     private ChunkIndex index;
     private long committedPosition;
     private ByteString metadata;
@@ -55,6 +58,7 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
         this.context = context;
         this.journal = context.journal();
         this.segments = context.segments();
+        this.readAhead = new ChunkReadAhead(context.loop(), journal, segments, shard);
         this.index = index;
         this.committedPosition = checkpoint.committedPosition();
         this.metadata = checkpoint.metadata();
@@ -215,12 +219,17 @@ final class JournalShardLog implements ShardLog, ChunkIndex.Listener {
                 "afterPosition=%s is below basePosition=%s",
                 afterPosition,
                 getBase().getPosition());
-        ChunkReader reader = new ChunkReader(
-                journal, index, shard, afterPosition, Math.min(endPosition, index.getEndPosition()), maxBytes);
+        long lastPosition = Math.min(endPosition, index.getEndPosition());
+        ChunkReader reader = new ChunkReader(journal, readAhead, index, shard, afterPosition, lastPosition, maxBytes);
         for (ChunkRun invalid = reader.readUntilInvalidRun(); invalid != null; invalid = reader.readUntilInvalidRun()) {
             salvageRun(index.findRun(invalid.firstPosition()));
         }
-        return reader.getChunks();
+        List<LogChunk> chunks = reader.getChunks();
+        if (!chunks.isEmpty()) {
+            readAhead.recordRead(
+                    index, afterPosition, Protos.getLastPosition(chunks.getLast()), lastPosition, maxBytes);
+        }
+        return chunks;
     }
 
     @Override

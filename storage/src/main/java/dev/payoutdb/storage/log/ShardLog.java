@@ -71,6 +71,7 @@ public interface ShardLog {
      * Reads the consecutive chunks that hold the positions {@code (afterPosition, endPosition]}, neither of which has to
      * be a boundary. It stops after the chunk that reaches {@code maxBytes}, or earlier in a sparse store, and before a
      * damaged chunk. Only damage makes it return nothing of a retained range. {@code afterPosition} must be at least the base.
+     * If it stops before {@code endPosition}, other threads begin to read what follows.
      */
     List<LogChunk> read(long afterPosition, long endPosition, int maxBytes);
 

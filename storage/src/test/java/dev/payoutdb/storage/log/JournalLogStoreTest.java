@@ -59,6 +59,48 @@ class JournalLogStoreTest {
     }
 
     @Test
+    void readsAheadOfASequentialReaderOnOtherThreads() {
+        LogStore store = JournalLogStore.open(disk, loop, 8 << 20);
+        ShardLog log = store.getLog(0);
+        List<LogChunk> expected = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            expected.add(appendChunk(log, 100_000));
+            appendChunk(store.getLog(1), i % 2 == 0 ? 100 : 10_000);
+            if (i % 70 == 0) {
+                syncStore(store);
+            }
+        }
+        syncStore(store);
+
+        List<LogChunk> actual = new ArrayList<>(log.read(0, 300, 1 << 20));
+        while (actual.size() < expected.size()) {
+            loop.runUntilIdle();
+            disk.readCount = 0;
+            actual.addAll(log.read(actual.size(), 300, 1 << 20));
+            assertThat(disk.readCount).isZero();
+        }
+
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    @Test
+    void returnsNoChunkThatWasReadAheadBeforeItsTruncation() {
+        LogStore store = JournalLogStore.open(disk, loop, 8 << 20);
+        ShardLog log = store.getLog(0);
+        for (int i = 0; i < 10; i++) {
+            appendChunk(log, 1_000);
+        }
+        syncStore(store);
+        assertThat(log.read(0, 10, 1_000)).hasSize(1);
+        loop.runUntilIdle();
+
+        log.truncateAfter(1);
+        LogChunk replacement = appendChunk(log, 999);
+
+        assertThat(log.read(1, 10, 1_000)).containsExactly(replacement);
+    }
+
+    @Test
     void opensAndTrimsOnAnAlmostFullDiskWithoutAllocatingItsExtension() {
         LogStore store = JournalLogStore.open(disk, loop, 32 << 20);
         appendChunk(store.getLog(0), 100_000);
