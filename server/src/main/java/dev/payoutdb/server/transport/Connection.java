@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Timeouts count the network's ticks instead of elapsed time, so a pause of this process closes nothing. Each end
  * sends a keepalive when it has been idle, and any received byte resets the timeout, so a slow transfer survives.
+ *
+ * <p>A connection that carries gaps has its socket, TLS, compression and parsing on a bulk thread. The fields of this class belong to the
+ * network's loop in either case. See journal/gap-copy.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation ends in the close listener.
 final class Connection {
@@ -57,9 +60,13 @@ final class Connection {
     private @Nullable X509Certificate peerCertificate;
     private @Nullable ByteBuf writeBuffer;
     private @Nullable CloseReason closeReason;
+
+    /** Present if the channel is on a bulk thread, which alone uses it. */
+    private @Nullable FrameCodec bulkCodec;
+
     private boolean established;
     private boolean accepted;
-    private boolean helloReceived;
+
     private boolean bytesReceived;
     private boolean flushRequested;
     private long unsentBytes;
@@ -70,7 +77,7 @@ final class Connection {
         this.network = network;
         this.channel = channel;
         channel.pipeline().addLast(activityHandler);
-        channel.closeFuture().addListener(_ -> network.getLoop().runGuarded(this::handleClose));
+        channel.closeFuture().addListener(_ -> network.getLoop().dispatch(this::handleClose));
     }
 
     /** Starts the handshake of a channel that has connected to the peer of {@code dialingLink}. */
@@ -88,7 +95,14 @@ final class Connection {
 
     private void startTls(boolean isClient, String peer, Lane lane) {
         SslHandler tls = network.getIdentity().createHandler(channel.alloc(), isClient);
-        channel.pipeline().addLast(tls, new FrameDecoder(tls, peer, lane));
+        bulkCodec = network.carriesGaps(peer, lane) ? new FrameCodec() : null;
+        channel.pipeline()
+                .addLast(
+                        tls,
+                        new FrameDecoder(tls, peer, lane, Objects.requireNonNullElse(bulkCodec, network.getCodec())));
+        if (bulkCodec != null) {
+            NettyTransport.moveToBulkThread(channel);
+        }
     }
 
     private void authenticatePeer(SslHandler tls, String peer, Lane lane) throws SSLPeerUnverifiedException {
@@ -116,7 +130,7 @@ final class Connection {
 
     /** An accepted connection carries messages only once its peer is known to be no duplicate. */
     private void receiveHello(Link peerLink, long instanceId) {
-        helloReceived = true;
+
         if (!network.admitConnection(peerLink.getPeer(), this, instanceId, accepted)) {
             network.logWarning(
                     "Refused the connection of peer=%s from address=%s: another process with that name is connected"
@@ -151,11 +165,32 @@ final class Connection {
             network.getMetrics().recordDrop(DropReason.QUEUE_FULL);
             return;
         }
+        if (bulkCodec != null) {
+            sendFromBulkThread(bulkCodec, envelope, allowCompression, size);
+            return;
+        }
         ByteBuf buffer = prepareWriteBuffer(allowCompression ? 0 : size);
         int startIndex = buffer.writerIndex();
         network.getCodec().encode(envelope, allowCompression, buffer);
         addUnsentBytes(buffer.writerIndex() - startIndex);
         network.getMetrics().recordSentMessage();
+    }
+
+    private void sendFromBulkThread(FrameCodec codec, Envelope envelope, boolean allowCompression, int size) {
+        ticksSinceWrite = 0;
+        writeBufferedFrames();
+        addUnsentBytes(size);
+        network.getMetrics().recordSentMessage();
+        channel.eventLoop().execute(() -> {
+            try {
+                ByteBuf buffer = channel.alloc().directBuffer(allowCompression ? 0 : size);
+                codec.encode(envelope, allowCompression, buffer);
+                writeFrames(buffer, size);
+                channel.flush();
+            } catch (Throwable error) {
+                network.getLoop().fail(error);
+            }
+        });
     }
 
     private void sendKeepalive() {
@@ -191,14 +226,19 @@ final class Connection {
             return;
         }
         writeBuffer = null;
-        int byteCount = buffer.readableBytes();
-        network.getMetrics().recordSentBytes(byteCount);
-        channel.write(buffer).addListener(result -> {
-            addUnsentBytes(-byteCount);
-            if (!result.isSuccess()) {
-                handleError(result.cause());
-            }
-        });
+        writeFrames(buffer, buffer.readableBytes());
+    }
+
+    /** Writes {@code buffer}, which counts as {@code reservedBytes} unsent bytes. Any thread may call it. */
+    private void writeFrames(ByteBuf buffer, int reservedBytes) {
+        network.getMetrics().recordSentBytes(buffer.readableBytes());
+        channel.write(buffer)
+                .addListener(result -> network.getLoop().dispatch(() -> {
+                    addUnsentBytes(-reservedBytes);
+                    if (!result.isSuccess()) {
+                        handleError(result.cause());
+                    }
+                }));
     }
 
     private void addUnsentBytes(int byteCount) {
@@ -252,14 +292,18 @@ final class Connection {
         }
     }
 
+    private void recordRead() {
+        bytesReceived = true;
+        if (established) {
+            ticksSinceRead = 0;
+        }
+    }
+
     /** Sees the bytes below TLS. A handshake must finish in time however its bytes are spread. */
     private final class ActivityHandler extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
-            bytesReceived = true;
-            if (established) {
-                ticksSinceRead = 0;
-            }
+            network.getLoop().dispatch(Connection.this::recordRead);
             network.getMetrics().recordReceivedBytes(((ByteBuf) bytes).readableBytes());
             context.fireChannelRead(bytes);
         }
@@ -294,8 +338,11 @@ final class Connection {
         private final SslHandler tls;
         private final String peer;
         private final Lane lane;
+        private final FrameCodec codec;
+        private boolean helloDecoded;
 
-        FrameDecoder(SslHandler tls, String peer, Lane lane) {
+        FrameDecoder(SslHandler tls, String peer, Lane lane, FrameCodec codec) {
+            this.codec = codec;
             this.tls = tls;
             this.peer = peer;
             this.lane = lane;
@@ -304,7 +351,7 @@ final class Connection {
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
             tls.handshakeFuture()
-                    .addListener(handshake -> network.getLoop().runGuarded(() -> {
+                    .addListener(handshake -> network.getLoop().dispatch(() -> {
                         if (!handshake.isSuccess()) {
                             handleError(handshake.cause());
                         } else if (closeReason == null && !established) {
@@ -324,22 +371,37 @@ final class Connection {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
                 throws InvalidProtocolBufferException {
+            if (!channel.isOpen()) {
+                input.skipBytes(input.readableBytes());
+            } else if (helloDecoded) {
+                int readableBytes = input.readableBytes();
+                Envelope envelope = codec.decode(input);
+                if (input.readableBytes() < readableBytes) {
+                    network.getLoop().dispatch(() -> receiveFrame(envelope));
+                }
+            } else if (input.readableBytes() >= Long.BYTES) {
+                helloDecoded = true;
+                long instanceId = input.readLong();
+                network.getLoop().dispatch(() -> receiveFirstFrame(instanceId));
+            }
+        }
+
+        private void receiveFirstFrame(long instanceId) {
             if (closeReason == null && !established) {
                 // Data can follow the handshake in the same read, before its listener has run.
                 tryAuthenticate();
             }
+            if (closeReason == null) {
+                receiveHello(requireNonNull(link), instanceId);
+            }
+        }
+
+        /** {@code envelope} is null for a keepalive. */
+        private void receiveFrame(@Nullable Envelope envelope) {
             if (closeReason != null) {
-                input.skipBytes(input.readableBytes());
                 return;
             }
             Link sourceLink = requireNonNull(link);
-            if (!helloReceived) {
-                if (input.readableBytes() >= Long.BYTES) {
-                    receiveHello(sourceLink, input.readLong());
-                }
-                return;
-            }
-            Envelope envelope = network.getCodec().decode(input);
             sourceLink.resetBackoff();
             if (envelope != null) {
                 sourceLink.recordMessage(envelope);
@@ -349,7 +411,7 @@ final class Connection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-            handleError(error);
+            network.getLoop().dispatch(() -> handleError(error));
         }
     }
 }

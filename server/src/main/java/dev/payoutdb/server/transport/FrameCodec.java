@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The frames inside TLS: a 32-bit big-endian header, then the payload. The header's low 31 bits are the payload's
  * length. Its high bit marks a payload of a 32-bit original length and a Zstandard frame. An empty payload is a
- * keepalive. One instance serves one event loop.
+ * keepalive. One instance serves one thread.
  */
 final class FrameCodec {
     static final int HEADER_BYTES = Integer.BYTES;
@@ -58,12 +58,15 @@ final class FrameCodec {
 
     void encode(Envelope envelope, boolean allowCompression, ByteBuf output) {
         int size = envelope.getSerializedSize();
-        byte[] serialized = getBuffer(size);
-        try {
-            envelope.writeTo(CodedOutputStream.newInstance(serialized, 0, size));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (!allowCompression && size > scratch.length) {
+            int payloadIndex =
+                    output.ensureWritable(HEADER_BYTES + size).writeInt(size).writerIndex();
+            serialize(envelope, CodedOutputStream.newInstance(output.nioBuffer(payloadIndex, size)));
+            output.writerIndex(payloadIndex + size);
+            return;
         }
+        byte[] serialized = getBuffer(size);
+        serialize(envelope, CodedOutputStream.newInstance(serialized, 0, size));
         if (allowCompression && size >= MIN_COMPRESSED_BYTES) {
             byte[] compressed = new byte[(int) Zstd.compressBound(size)];
             int compressedSize = (int)
@@ -76,6 +79,15 @@ final class FrameCodec {
             }
         }
         output.writeInt(size).writeBytes(serialized, 0, size);
+    }
+
+    private static void serialize(Envelope envelope, CodedOutputStream output) {
+        try {
+            envelope.writeTo(output);
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /**
@@ -100,9 +112,11 @@ final class FrameCodec {
         if ((header & COMPRESSED_FLAG) != 0) {
             return Envelope.parseFrom(decompressPayload(input.readSlice(length)));
         }
-        byte[] payload = getBuffer(length);
-        input.readBytes(payload, 0, length);
-        return Envelope.parser().parseFrom(payload, 0, length);
+        if (length > scratch.length) {
+            return Envelope.parseFrom(input.readSlice(length).nioBuffer());
+        }
+        input.readBytes(scratch, 0, length);
+        return Envelope.parser().parseFrom(scratch, 0, length);
     }
 
     private byte[] decompressPayload(ByteBuf payload) {

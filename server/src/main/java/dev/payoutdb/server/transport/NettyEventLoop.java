@@ -84,6 +84,15 @@ public final class NettyEventLoop implements EventLoop {
         return nettyLoop;
     }
 
+    /** Runs {@code task} on the loop: now if the caller is on its thread, and otherwise after the caller's earlier tasks. */
+    void dispatch(Runnable task) {
+        if (nettyLoop.inEventLoop()) {
+            runGuarded(task);
+        } else {
+            execute(task);
+        }
+    }
+
     /** Runs {@code task} now. The caller is on the loop's thread. */
     void runGuarded(Runnable task) {
         if (stopped) {

@@ -219,6 +219,13 @@ public final class NettyNetwork implements Network {
         return admitted;
     }
 
+    /** Returns whether the {@code lane} to {@code peer} carries whole gaps, which is so between a node and a witness. */
+    boolean carriesGaps(String peer, Lane lane) {
+        return lane == Lane.BULK
+                && ((hasKind(processName, ProcessKind.NODE) && hasKind(peer, ProcessKind.WITNESS))
+                        || (hasKind(processName, ProcessKind.WITNESS) && hasKind(peer, ProcessKind.NODE)));
+    }
+
     private boolean hasKind(String process, ProcessKind kind) {
         return getTopology()
                 .findProcess(process)

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.transport;
 
+import com.google.common.base.Suppliers;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ConfigurationException;
 import io.netty.bootstrap.ServerBootstrap;
@@ -22,17 +23,38 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Creates Netty's threads and sockets: on epoll where it is available, and otherwise on NIO. */
 public final class NettyTransport {
     private static final int ACCEPT_BACKLOG = 1024;
 
+    private static final int BULK_THREAD_COUNT = 2;
+
+    /** Netty starts a thread at its first task. */
+    private static final Supplier<EventLoopGroup> BULK_GROUP =
+            Suppliers.memoize(() -> createGroup("bulk-io", BULK_THREAD_COUNT));
+
     private NettyTransport() {}
+
+    /** Moves the connected {@code channel} to one of the process's threads for large transfers. It is called on the channel's loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
+    static void moveToBulkThread(Channel channel) {
+        channel.deregister().addListener(_ -> {
+            if (channel.isOpen()) {
+                BULK_GROUP.get().register(channel);
+            }
+        });
+    }
 
     /** Returns a group of one thread. */
     public static EventLoopGroup createGroup(String threadName) {
+        return createGroup(threadName, 1);
+    }
+
+    private static EventLoopGroup createGroup(String threadName, int threadCount) {
         IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), factory);
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), factory);
     }
 
     /** Listens on {@code address}, blocking, so it must not be called on {@code loop}. */

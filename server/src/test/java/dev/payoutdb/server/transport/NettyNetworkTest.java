@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.ChunkPage;
+import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.Handover;
@@ -17,6 +19,7 @@ import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WriteRequest;
 import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TestTopologies;
@@ -117,6 +120,40 @@ class NettyNetworkTest {
         Envelope random = createFetchReply(createRandomBytes(Network.MAX_MESSAGE_BYTES - 100));
         east.send(WEST, random);
         assertThat(west.waitForMessage().envelope().equals(random)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {EAST, WEST})
+    void carriesPagesInOrderBetweenAWitnessAndANodeAcrossARestart(String nodeName) throws Exception {
+        String witnessName = topology.toTopology()
+                .getProcesses(ProcessKind.WITNESS)
+                .getFirst()
+                .name();
+        TestPeer node = startPeer(nodeName);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            TestPeer witness = startPeer(witnessName);
+            node.send(
+                    witnessName,
+                    Envelope.newBuilder()
+                            .setChunkRead(ChunkRead.getDefaultInstance())
+                            .build());
+            assertThat(witness.waitForMessage().envelope().hasChunkRead()).isTrue();
+            List<Envelope> pages = new ArrayList<>();
+            for (int size = 1; size < 4 << 20; size *= 3) {
+                LogChunk.Builder chunk = LogChunk.newBuilder()
+                        .setBodies(ByteString.copyFrom(size % 4 == 1 ? new byte[size] : createRandomBytes(size)));
+                pages.add(Envelope.newBuilder()
+                        .setChunkPage(ChunkPage.newBuilder().addChunks(chunk))
+                        .build());
+                witness.send(nodeName, pages.getLast());
+            }
+            for (Envelope page : pages) {
+                assertThat(node.waitForMessage().envelope().equals(page)).isTrue();
+            }
+            double closedCount = node.countClosed("disconnected");
+            witness.close();
+            await().atMost(TIMEOUT).until(() -> node.countClosed("disconnected") >= closedCount + 2);
+        }
     }
 
     @Test
