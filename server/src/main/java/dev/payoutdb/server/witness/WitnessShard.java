@@ -43,6 +43,9 @@ final class WitnessShard {
     private static final int MAX_EARLIER_STORE_IDS = 16;
     private static final int MAX_STORE_INCARNATIONS = 64;
 
+    /** A seal's reply shares its connection with heartbeats, so its tail is at most this fraction of a page. */
+    private static final int TAILS_PER_PAGE = 4;
+
     private final Environment environment;
     private final LogStore store;
     private final WitnessCapacity capacity;
@@ -273,8 +276,23 @@ final class WitnessShard {
         if (acceptGrant(seal.getGrant())) {
             liveness.recordSeal(seal.getProgress());
         }
-        WitnessStatus status = getStatus();
+        WitnessStatus status =
+                getStatus().toBuilder().addAllTail(readTail(seal)).build();
         store.sync(() -> reply.accept(status));
+    }
+
+    /** Returns the chunks that {@code seal} asks for, which save the candidate a round trip, or none if it needs a read anyway. */
+    private List<LogChunk> readTail(Seal seal) {
+        ShardLog log = getActiveLog();
+        long endPosition = log.getEnd().getPosition();
+        if (!seal.hasTailAfterPosition()
+                || !seal.getGrant().equals(getPromise())
+                || seal.getTailAfterPosition() < log.getBase().getPosition()) {
+            return List.of();
+        }
+        int maxBytes = Math.toIntExact(environment.getSetting(Setting.PAGE_BYTES)) / TAILS_PER_PAGE;
+        List<LogChunk> chunks = log.read(seal.getTailAfterPosition(), endPosition, maxBytes);
+        return !chunks.isEmpty() && Protos.getLastPosition(chunks.getLast()) == endPosition ? chunks : List.of();
     }
 
     /** Raises the promise to {@code grant} if it is newer, and returns whether the promise is now that grant. */

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PrimaryStatus;
+import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WriteRequest;
@@ -24,6 +25,7 @@ import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,64 @@ class CatchUpTest extends Scenario {
         awaitPromotionAfter(() -> {});
 
         assertThat(reads).isEmpty();
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void takesTheLastRecordsFromTheReplyToTheSeal(long seed) {
+        start(seed);
+        List<String> keys = new ArrayList<>(writeGap());
+        Machine west = getWitness(Site.WEST);
+        network.dropPackets(
+                matchTo(west, MessageCase.WITNESS_APPEND).and(packet -> packet.involves(firstPrimary.getName())));
+        keys.add(writePayout());
+        network.dropPackets(matchFrom(standby, MessageCase.CHUNK_READ).and(packet -> !packet.involves(west.getName())));
+
+        awaitPromotionAfter(firstPrimary::crash);
+
+        RecoveryTimeline timeline = getNewestLedger().getStart().getTimeline();
+        assertThat(getModel().getEpoch()).isEqualTo(2);
+        assertThat(timeline.getGapCopiedAtMs()).isEqualTo(timeline.getSealedAtMs());
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void streamsAGapWithOneRequestAndNoMorePagesThanItsDiskTakes(long seed) {
+        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        beginStall();
+        List<String> keys = writePayouts(40);
+        cluster.runFor(8_000);
+        List<Packet> requests = recordPackets(matchFrom(standby, MessageCase.CHUNK_READ)
+                .and(packet -> packet.envelope().getChunkRead().getReleasedPageCount() == 0));
+        List<Packet> pages = recordPackets(matchTo(standby, MessageCase.CHUNK_PAGE));
+        standby.getLoop().setDiskStuck(true);
+
+        firstPrimary.cutPower();
+        runUntil("a witness sends the gap", () -> !pages.isEmpty());
+        cluster.runFor(300);
+        assertThat(pages).hasSize(12);
+        awaitPromotionAfter(() -> standby.getLoop().setDiskStuck(false));
+
+        assertThat(pages).hasSizeGreaterThan(80);
+        assertThat(requests).hasSize(1);
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void restartsTheStreamAtALostPage(long seed) {
+        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        List<String> keys = writeGap();
+        cluster.runFor(2_000);
+        AtomicInteger pageCount = new AtomicInteger();
+        PacketFilter loss = network.dropPackets(
+                matchTo(standby, MessageCase.CHUNK_PAGE).and(_ -> pageCount.incrementAndGet() == 2));
+
+        firstPrimary.cutPower();
+        awaitMatch(loss);
+        cluster.runFor(200);
+
+        assertThat(standby.getNode().getState().findPayout(keys.getLast())).isNotNull();
+        awaitPromotionAfter(() -> {});
         assertLedgerRecovered(keys);
     }
 

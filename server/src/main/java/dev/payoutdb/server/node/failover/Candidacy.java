@@ -112,10 +112,10 @@ public final class Candidacy {
         LOG.info("Starting a candidacy for epoch={}, cause={}", grant.getEpoch(), epochStart.getCause());
         recordProgress();
         context.getWitnesses(inputs.oldWitnessGroup()).forEach(this::awaitForwardedSeal);
-        scope.repeat(Recovery.RESEND_INTERVAL_MS, this::resendRequests);
         if (!isForced()) {
             gapCopy.catchUp(CopyPlan.createCatchUp(context, inputs.survey(), inputs.oldForcedEpoch()));
         }
+        scope.repeat(Recovery.RESEND_INTERVAL_MS, this::resendRequests);
     }
 
     private boolean isForced() {
@@ -163,7 +163,7 @@ public final class Candidacy {
         CoordinatorRequest request = CoordinatorRequest.newBuilder()
                 .setTakeEpoch(TakeEpoch.newBuilder()
                         .setRecord(inputs.shardRecord())
-                        .setSeal(createSeal())
+                        .setSeal(createSeal(true))
                         .addAllSealTargets(sealTargets))
                 .build();
         for (String coordinator : context.getProcessNames(ProcessKind.COORDINATOR)) {
@@ -200,9 +200,12 @@ public final class Candidacy {
         }
     }
 
-    private Seal createSeal() {
-        return Seal.newBuilder()
-                .setGrant(grant)
+    private Seal createSeal(boolean asksForTail) {
+        Seal.Builder seal = Seal.newBuilder();
+        if (asksForTail && !isForced()) {
+            seal.setTailAfterPosition(gapCopy.getRequestedPosition());
+        }
+        return seal.setGrant(grant)
                 .setProgress(progress)
                 .setWitnessGroup(context.resolveWitnessGroup(inputs.oldWitnessGroup()))
                 .build();
@@ -210,11 +213,12 @@ public final class Candidacy {
 
     /** Seals the witnesses. Repeated, this is also the heartbeat that suppresses other nodes' candidacies. */
     private void sendSeals() {
-        Seal seal = createSeal();
         for (String witness : context.getWitnesses(inputs.oldWitnessGroup())) {
             scope.request(
                     witness,
-                    context.createMessage().setSeal(seal),
+                    context.createMessage()
+                            .setSeal(createSeal(
+                                    !sealed.containsKey(witness) && !recovery.hasReached(Phase.COPYING_TAIL))),
                     Recovery.STALL_TIMEOUT_MS,
                     reply -> receiveSealed(witness, reply.getWitnessStatus()),
                     () -> {});
@@ -244,7 +248,14 @@ public final class Candidacy {
             }
             return;
         }
-        sealed.put(witness, status);
+        boolean isFirstReply =
+                sealed.put(witness, status.toBuilder().clearTail().build()) == null;
+        if (isFirstReply && !isForced() && SealQuorum.isCurrent(status, inputs.oldForcedEpoch())) {
+            gapCopy.addSealedTail(status.getTailList());
+            if (recovery.hasReached(Phase.COPYING_TAIL)) {
+                gapCopy.addLateSource(CopyPlan.Source.createSealed(witness, status));
+            }
+        }
         long forcedEpoch = inputs.oldForcedEpoch();
         Collection<WitnessStatus> statuses = getMemberStatuses().getStatuses().values();
         if (status.getForcedEpoch() > forcedEpoch) {

@@ -35,6 +35,10 @@ final class GapCopy {
     private final Runnable onProgress;
     private final ShardLog log;
     private final List<CopyPlan.Source> unreadSources = new ArrayList<>();
+
+    /** The ends of the witnesses' logs that came with their replies to the seal, nearest witness first. */
+    private final List<List<LogChunk>> sealedTails = new ArrayList<>();
+
     private CopyPlan plan = CopyPlan.EMPTY;
     private @Nullable SourceRead read;
     private Runnable onCopied = () -> {};
@@ -44,6 +48,7 @@ final class GapCopy {
     private long copiedPosition;
 
     private int pendingSyncCount;
+    private boolean isSealed;
 
     GapCopy(ShardContext context, Scope scope, long forcedEpoch, Runnable onProgress) {
         this.forcedEpoch = forcedEpoch;
@@ -69,6 +74,7 @@ final class GapCopy {
 
     /** After the seal: makes the log equal to the selected evidence, whose end is applied with the epoch start. */
     void copyTail(CopyPlan sealedPlan, Runnable onCopied, Consumer<String> onFailed) {
+        isSealed = true;
         this.onCopied = onCopied;
         this.onFailed = onFailed;
         setPlan(sealedPlan);
@@ -76,9 +82,29 @@ final class GapCopy {
         removeTail();
         if (read == null) {
             readNextSource();
+        } else if (sealedTails.stream().anyMatch(tail -> tail.getFirst().getFirstPosition() <= copiedPosition + 1)) {
+            cancelRead();
+            readNextSource();
         } else if (!plan.hasSource(read.source)) {
             read.abandonIfSilent();
         }
+    }
+
+    /** Returns the position up to which this node has the log, or is reading it. */
+    long getRequestedPosition() {
+        return read == null ? Math.max(copiedPosition, log.getCommittedPosition()) : read.endPosition;
+    }
+
+    /** Keeps the {@code chunks} of a reply to the seal, until the copy reaches them. */
+    void addSealedTail(List<LogChunk> chunks) {
+        if (!chunks.isEmpty()) {
+            sealedTails.add(chunks);
+        }
+    }
+
+    /** Offers {@code source}, which has answered the seal after the evidence was selected, for the reads that have not begun. */
+    void addLateSource(CopyPlan.Source source) {
+        unreadSources.add(context.isInOwnSite(source.name()) ? 0 : unreadSources.size(), source);
     }
 
     /** A tail from before {@code forcedEpoch} may be acknowledged, although the evidence lacks it. */
@@ -106,6 +132,13 @@ final class GapCopy {
 
     private void readNextSource() {
         copiedPosition = Math.max(copiedPosition, log.getCommittedPosition());
+        for (List<LogChunk> tail : sealedTails) {
+            if (isSealed
+                    && copiedPosition < plan.evidence().getEndPosition()
+                    && tail.getFirst().getFirstPosition() <= copiedPosition + 1) {
+                storePage(tail);
+            }
+        }
         if (copiedPosition >= plan.evidence().getEndPosition()) {
             onCopied.run();
             return;
@@ -117,7 +150,7 @@ final class GapCopy {
                 // Its fsync overlaps the request.
                 limitReplayPoint();
                 unreadSources.remove(source);
-                read = new SourceRead(source.name());
+                read = new SourceRead(source.name(), endPosition);
                 read.start(source.fence().toBuilder()
                         .setAfterPosition(copiedPosition)
                         .setEndPosition(endPosition));
@@ -190,22 +223,24 @@ final class GapCopy {
     private final class SourceRead implements ChunkFetcher.Sink {
         private final String source;
         private final long startPosition = copiedPosition;
+        private final long endPosition;
         private final long startedAtMs = context.getMonotonicMs();
         private long lastActivityAtMs = startedAtMs;
-        private boolean awaitsDisk;
+        private int awaitedSyncCount;
         private final Scope readScope = context.createScope();
 
-        SourceRead(String source) {
+        SourceRead(String source, long endPosition) {
             this.source = source;
+            this.endPosition = endPosition;
         }
 
         void start(ChunkRead.Builder range) {
-            ChunkFetcher.fetch(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
+            ChunkFetcher.stream(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
         }
 
         /** The nearest witness may be the last to answer the seal, because it is busy with this read. */
         void abandonIfSilent() {
-            long silenceMs = awaitsDisk ? 0 : context.getMonotonicMs() - lastActivityAtMs;
+            long silenceMs = awaitedSyncCount > 0 ? 0 : context.getMonotonicMs() - lastActivityAtMs;
             if (silenceMs >= CATCH_UP_SILENCE_MS) {
                 finish(false);
             } else {
@@ -223,9 +258,9 @@ final class GapCopy {
         /** Bounds the pages that wait in memory for a slow disk. */
         @Override
         public void awaitCapacity(Runnable requestMore) {
-            awaitsDisk = true;
+            awaitedSyncCount++;
             context.logStore().sync(readScope.guard(() -> {
-                awaitsDisk = false;
+                awaitedSyncCount--;
                 lastActivityAtMs = context.getMonotonicMs();
                 requestMore.run();
             }));
