@@ -10,6 +10,7 @@ import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.node.state.ShardOperation;
+import dev.payoutdb.server.node.state.ShownPayout;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
@@ -249,16 +250,16 @@ final class ReadEvaluator {
     private boolean findPayouts(String accountId, String firstKey, int limit, ReadResult.Builder result) {
         String key = firstKey;
         long versionEpoch = 0;
-        while (!key.isEmpty() && result.getPayoutsCount() < limit) {
-            StoredPayout payout = state.findPayout(key);
+        while (!key.isEmpty()) {
+            ShownPayout payout = state.findShownPayout(key);
             if (payout == null
                     || !(accountId.isEmpty()
-                            || payout.getEvidence().getAccountId().equals(accountId))) {
+                            || payout.fields().getEvidence().getAccountId().equals(accountId))) {
                 break;
             }
-            result.addPayouts(payout.toByteString());
-            versionEpoch = Math.max(versionEpoch, payout.getVersionEpoch());
-            key = payout.getPreviousKey();
+            result.addPayouts(payout.bytes());
+            versionEpoch = Math.max(versionEpoch, payout.fields().getVersionEpoch());
+            key = result.getPayoutsCount() < limit ? payout.fields().getPreviousKey() : "";
         }
         if (result.getPayoutsCount() == 0) {
             return false;

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutAction;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.Optional;
 
 /** Adds to a payout in a reply the allowed actions that depend on its chain, its pay run or its shard. */
@@ -33,8 +34,8 @@ final class ShardActions {
         return shown.build();
     }
 
-    /** Nearly every payout that is written or read has none of these actions, and is not copied. */
-    private static boolean isOrdinary(ShardState state, StoredPayout payout) {
+    /** Nearly every payout that is written or read gets nothing from {@link #addActions}, and is shown as it is stored. */
+    static boolean isOrdinary(ShardState state, StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.PAID
                 || (payout.getState() == PayoutState.PENDING
                         && payout.getGapStatus() != GapStatus.UNRESOLVED

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.EpochStarts;
@@ -219,9 +220,26 @@ public final class ShardState implements StateView {
     @Override
     public @Nullable StoredPayout findPayout(String idempotencyKey) {
         PayoutRow row = reloading ? null : findPayoutView(idempotencyKey);
+        return row == null ? null : amendRow(row);
+    }
+
+    /** Nearly every row is shown as it is stored, and is then neither parsed nor serialized. */
+    @Override
+    public @Nullable ShownPayout findShownPayout(String idempotencyKey) {
+        PayoutRow row = reloading ? null : findPayoutView(idempotencyKey);
         if (row == null) {
             return null;
         }
+        if (ledgers.amendsPayout(row) || !ShardActions.isOrdinary(this, row)) {
+            return ShownPayout.encode(amendRow(row));
+        }
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(row.encodeRow());
+        assert Protos.parse(StoredPayout.parser(), bytes).equals(amendRow(row))
+                : "A row that needs an amendment was shown without it";
+        return new ShownPayout(row, bytes);
+    }
+
+    private StoredPayout amendRow(PayoutRow row) {
         return ShardActions.addActions(this, applyLedgers(row.toMessage()));
     }
 

@@ -44,6 +44,12 @@ public interface StateView {
     @Nullable
     StoredPayout findPayout(String idempotencyKey);
 
+    /** Returns the result of {@link #findPayout} with its bytes. */
+    default @Nullable ShownPayout findShownPayout(String idempotencyKey) {
+        StoredPayout payout = findPayout(idempotencyKey);
+        return payout == null ? null : ShownPayout.encode(payout);
+    }
+
     @Nullable
     StoredAccount findAccount(String accountId);
 

@@ -34,6 +34,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.ShownPayout;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
@@ -150,19 +151,18 @@ public final class WriteHandler {
         }
         long endPositionBefore = commitLog.getEndPosition();
         SetMultimap<String, PayoutRequest> staleWritesByAccount = HashMultimap.create();
-        List<Supplier<WriteResult>> results = request.getWriteRequest().getWritesList().stream()
+        List<Supplier<WriteResult.Builder>> results = request.getWriteRequest().getWritesList().stream()
                 .map(write -> beginWrite(request.getRequestId(), write, staleWritesByAccount))
                 .toList();
         long requestNumber = openRequest(router, request);
         long endPosition = commitLog.getEndPosition();
         Runnable answer = () -> {
             WriteReply.Builder reply = WriteReply.newBuilder().setStatus(WriteStatus.COMMITTED);
-            for (Supplier<WriteResult> getResult : results) {
-                WriteResult.Builder result = getResult.get().toBuilder();
+            for (Supplier<WriteResult.Builder> getResult : results) {
+                WriteResult.Builder result = getResult.get();
                 if (result.getOutcome() == Outcome.INVALID_REPLACEMENT) {
                     result.setApplied(state.getApplied());
                 }
-
                 reply.addResults(result.setOriginFingerprint(state.getOriginFingerprint()));
             }
             completeRequest(
@@ -182,7 +182,7 @@ public final class WriteHandler {
      *
      * @param staleWritesByAccount the request's earlier writes that need a new claim, and must not be overtaken
      */
-    private Supplier<WriteResult> beginWrite(
+    private Supplier<WriteResult.Builder> beginWrite(
             long requestId, PayoutWrite write, SetMultimap<String, PayoutRequest> staleWritesByAccount) {
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), write.getBody());
         String key = request.getIdempotencyKey();
@@ -194,11 +194,11 @@ public final class WriteHandler {
         if (write.getCheckReplacement() && followsStaleWrite) {
             boolean isDeferred = !staysValidAfter(submission, staleWritesByAccount.get(request.getAccountId()));
             staleWritesByAccount.put(request.getAccountId(), request);
-            return () -> STALE_CLAIM.toBuilder().setCheckDeferred(isDeferred).build();
+            return () -> STALE_CLAIM.toBuilder().setCheckDeferred(isDeferred);
         }
         if (claimEpoch == 0 ? write.hasDelegatedClaim() : followsStaleWrite) {
             staleWritesByAccount.put(request.getAccountId(), request);
-            return () -> STALE_CLAIM;
+            return STALE_CLAIM::toBuilder;
         }
         WriteId writeId = new WriteId(requestId, key, write.getTokenList(), request.getReplaces(), write.getPayRunId());
         WriteResult refusal = !rejections.isEmpty() && rejections.containsKey(writeId)
@@ -225,11 +225,11 @@ public final class WriteHandler {
             return () -> compareWithExisting(key, write.getBody());
         }
         if (claimEpoch == 0 && !write.getCheckReplacement()) {
-            return () -> STALE_CLAIM;
+            return STALE_CLAIM::toBuilder;
         }
         if (claimEpoch != 0 && claimEpoch < getMinimumClaimEpoch(key)) {
             staleWritesByAccount.put(request.getAccountId(), request);
-            return () -> STALE_CLAIM;
+            return STALE_CLAIM::toBuilder;
         }
         if (write.hasAdmission() && !applyAdmission(write)) {
             return recordRejection(
@@ -249,7 +249,7 @@ public final class WriteHandler {
         // The reply follows the order's application, so the router's repetition is checked against it.
         if (claimEpoch == 0 || appender.awaitsOrder(submission)) {
             staleWritesByAccount.put(request.getAccountId(), request);
-            return () -> STALE_CLAIM;
+            return STALE_CLAIM::toBuilder;
         }
         long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0, "");
         return () -> acknowledgePayout(key, position);
@@ -283,13 +283,14 @@ public final class WriteHandler {
     }
 
     /** Invariant: an acknowledged payout is the record that its write appended. */
-    private WriteResult acknowledgePayout(String key, long position) {
-        StoredPayout payout = state.getPayout(key);
+    private WriteResult.Builder acknowledgePayout(String key, long position) {
+        ShownPayout payout = requireNonNull(state.findShownPayout(key), "An applied payout has no row");
+        long commitPosition = payout.fields().getCommitPosition();
         checkState(
-                payout.getCommitPosition() == position,
+                commitPosition == position,
                 "The payout of position=%s was applied with commitPosition=%s",
                 position,
-                payout.getCommitPosition());
+                commitPosition);
         return showPayout(Outcome.CREATED, payout);
     }
 
@@ -305,12 +306,12 @@ public final class WriteHandler {
     }
 
     /** The client is told that the write is not committed, so a duplicate of its message must get the same result. */
-    private Supplier<WriteResult> recordRejection(WriteId writeId, WriteResult result) {
+    private Supplier<WriteResult.Builder> recordRejection(WriteId writeId, WriteResult result) {
         rejections.put(writeId, result);
         if (rejections.size() > MAX_REJECTIONS) {
             rejections.pollFirstEntry();
         }
-        return () -> result;
+        return result::toBuilder;
     }
 
     private @Nullable WriteResult findTokenRefusal(List<LogPoint> tokenPoints) {
@@ -339,16 +340,15 @@ public final class WriteHandler {
         };
     }
 
-    private WriteResult compareWithExisting(String key, ByteString body) {
+    private WriteResult.Builder compareWithExisting(String key, ByteString body) {
         StoredPayout existing = state.getPayout(key);
-        return showPayout(isReplay(existing, body) ? Outcome.REPLAYED : Outcome.CONFLICT, existing);
+        return showPayout(isReplay(existing, body) ? Outcome.REPLAYED : Outcome.CONFLICT, ShownPayout.encode(existing));
     }
 
-    private WriteResult showPayout(Outcome outcome, StoredPayout payout) {
+    private WriteResult.Builder showPayout(Outcome outcome, ShownPayout payout) {
         return createResult(outcome)
-                .setPayout(payout.toByteString())
-                .setVersionEpochId(state.getEpochId(payout.getVersionEpoch()))
-                .build();
+                .setPayout(payout.bytes())
+                .setVersionEpochId(state.getEpochId(payout.fields().getVersionEpoch()));
     }
 
     private static boolean isReplay(StoredPayout existing, ByteString body) {

@@ -179,6 +179,11 @@ public final class LedgerBook {
         return epoch < lastSupersedingEpoch ? supersedingLedgerByEpoch.get(epoch) : null;
     }
 
+    /** Returns whether {@link LedgerRanges#addMemberships} or {@link #raiseSupersededVersion} changes {@code payout}. */
+    public boolean amendsPayout(StoredPayoutOrBuilder payout) {
+        return !ranges.findLedgers(payout).isEmpty() || findSupersedingLedger(payout.getVersionEpoch()) != null;
+    }
+
     /** Returns {@code payout} with a version that a session can present. One of a superseded epoch counts as lost. */
     public StoredPayout raiseSupersededVersion(StoredPayout payout) {
         Ledger ledger = findSupersedingLedger(payout.getVersionEpoch());
