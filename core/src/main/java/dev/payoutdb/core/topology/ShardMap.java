@@ -3,6 +3,7 @@ package dev.payoutdb.core.topology;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
+import dev.payoutdb.core.payout.Employers;
 import java.nio.charset.StandardCharsets;
 
 /** Maps accounts and keys to fixed buckets, and buckets to shards. The hash function is part of the stored format. */
@@ -30,6 +31,11 @@ public record ShardMap(int shardCount) {
     /** Returns the shard that decides about the files of {@code employer}. */
     public int getHomeShard(String employer) {
         return getShard(employer);
+    }
+
+    /** Returns the shard that compares the payments of {@code accountId} with those of other employers' accounts with the same ID. */
+    public int getPaymentShard(String accountId) {
+        return getAccountShard(Employers.toLocalId(accountId));
     }
 
     private int getShard(String identifier) {

@@ -37,6 +37,7 @@ final class NodeMetrics {
         metrics.addPrimaryGauge("outbox.paused", status -> status.getOutboxPaused() ? 1 : 0);
         metrics.addPrimaryGauge("payouts.at.risk", PrimaryStatus::getPayoutsAtRisk);
         metrics.addPrimaryGauge("payouts.pending", PrimaryStatus::getPendingCount);
+        metrics.addPrimaryGauge("oldest.due.age.seconds", status -> status.getOldestDueAgeMs() / 1e3);
         metrics.addPrimaryGauge("payouts.uncertain", PrimaryStatus::getUncertainCount);
         metrics.addPrimaryGauge("payouts.unresolved", PrimaryStatus::getUnresolvedCount);
         metrics.addPrimaryGauge("late.receipts", PrimaryStatus::getLateReceiptCount);

@@ -545,6 +545,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
                 .setAwaitsFirstRead(state.getLedgers().awaitsFirstRead())
                 .setDelayedPayoutCount(outbox.countDelayedPayouts())
+                .setOldestDueAgeMs(outbox.getOldestDueAgeMs())
                 .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
                 .setPauseAgeMs(context.stateMachine().getPauseAgeMs());
         state.findBlocker(ShardOperation.WRITE_NEW_KEY).ifPresent(status::setWriteBlocker);

@@ -239,7 +239,7 @@ final class BatchWrite {
                                 environment.random()));
             case TOKEN_LOST ->
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
-            case OTHER_EMPLOYER -> rejectWrite(write, PaymentClaimStep.CONFLICT);
+            case OTHER_EMPLOYER -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.CONFLICT));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));
             case TOKEN_NOT_REACHED ->
                 dispatcher.futureTokens.refineRefusal(

@@ -1,7 +1,6 @@
 package dev.payoutdb.server.router;
 
 import com.google.common.collect.Lists;
-import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -44,8 +43,7 @@ final class PaymentClaimStep {
             if (verdicts.get(index).refusal() == null) {
                 String accountId = verdicts.get(index).submission().request().getAccountId();
                 indexesByShard
-                        .computeIfAbsent(
-                                shardMap.getAccountShard(Employers.toLocalId(accountId)), _ -> new ArrayList<>())
+                        .computeIfAbsent(shardMap.getPaymentShard(accountId), _ -> new ArrayList<>())
                         .add(index);
             }
         }

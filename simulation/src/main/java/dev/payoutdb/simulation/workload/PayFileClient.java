@@ -22,13 +22,37 @@ import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Pays one file as {@code payoutdb pay} does: it declares, uploads and seals it, and then submits its rows. */
 public final class PayFileClient {
     private static final int MAX_FINDINGS = 1_000;
 
     /** A file, and what its client states about it. */
-    public record PayFile(PayFileDeclaration declaration, List<PayoutSubmission> rows) {}
+    public record PayFile(PayFileDeclaration declaration, List<PayoutSubmission> rows) {
+        /** Returns the same file, as a router stores it for {@code employer}. */
+        public PayFile moveToEmployer(String employer) {
+            UnaryOperator<String> mapper = id -> Employers.toStoredId(employer, Employers.toLocalId(id));
+            return new PayFile(
+                    declaration.toBuilder()
+                            .setPayRunId(mapper.apply(declaration.getPayRunId()))
+                            .clearCorrects()
+                            .addAllCorrects(Lists.transform(declaration.getCorrectsList(), mapper::apply))
+                            .build(),
+                    rows.stream()
+                            .map(row -> row.withRequest(
+                                    row.request().toBuilder()
+                                            .setIdempotencyKey(
+                                                    mapper.apply(row.request().getIdempotencyKey()))
+                                            .setAccountId(
+                                                    mapper.apply(row.request().getAccountId()))
+                                            .setReplaces(
+                                                    mapper.apply(row.request().getReplaces()))
+                                            .build(),
+                                    mapper.apply(row.payRunId())))
+                            .toList());
+        }
+    }
 
     /**
      * How far a file came.
@@ -100,7 +124,26 @@ public final class PayFileClient {
         uploadFile(() -> sealAndSubmit(onComplete), onComplete);
     }
 
+    /** Adds the employer first, because a restore may have lost it. */
     public void uploadFile(Runnable onUploaded, Consumer<Outcome> onFailed) {
+        if (getEmployer().equals(Employers.DEFAULT)) {
+            declareFile(onUploaded, onFailed);
+        } else {
+            send(
+                    PayFileRequest.newBuilder().setPutEmployer(PayFileRequest.EmployerUpdate.getDefaultInstance()),
+                    onFailed,
+                    _ -> declareFile(onUploaded, onFailed));
+        }
+    }
+
+    private String getEmployer() {
+        return Employers.parseEmployer(
+                file.rows().isEmpty()
+                        ? file.declaration().getPayRunId()
+                        : file.rows().getFirst().request().getIdempotencyKey());
+    }
+
+    private void declareFile(Runnable onUploaded, Consumer<Outcome> onFailed) {
         send(PayFileRequest.newBuilder().setCreate(file.declaration()), onFailed, reply -> {
             fileId = reply.getFile().getId();
             uploadPage(0, onUploaded, onFailed);
@@ -158,14 +201,14 @@ public final class PayFileClient {
 
     private void send(PayFileRequest.Builder request, Consumer<Outcome> onFailed, Consumer<PayFileReply> onReply) {
         operator.sendToPrimary(
-                clients.cluster.getTopology().getShardMap().getHomeShard(Employers.DEFAULT),
+                clients.cluster.getTopology().getShardMap().getHomeShard(getEmployer()),
                 AdminRequest.newBuilder()
-                        .setPayFile(request.setEmployer(Employers.DEFAULT).setFileId(fileId)),
+                        .setPayFile(request.setEmployer(getEmployer()).setFileId(fileId)),
                 result -> {
                     PayFileReply reply = Results.findValue(result)
                             .map(AdminReply::getPayFile)
                             .orElseGet(PayFileReply::getDefaultInstance);
-                    if (reply.hasFile()) {
+                    if (reply.hasFile() || reply.getEmployersCount() > 0) {
                         onReply.accept(reply);
                     } else {
                         onFailed.accept(new Outcome(reply, List.of()));

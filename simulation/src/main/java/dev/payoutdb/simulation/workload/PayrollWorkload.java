@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.workload;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.PayFileDeclaration;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Careless payroll clerks. They kill their clients, repeat files under other run IDs and with changed amounts, cancel runs, and
- * correct them several times at once. They never confirm a finding, so no worker may net a wage twice.
+ * correct them several times at once. They also send one file under several employers. They never confirm a finding, so no worker may net a wage twice.
  */
 public final class PayrollWorkload {
     private static final long MAX_INTERVAL_MS = 700;
+    private static final long MAX_MISFILING_DELAY_MS = 300;
     private static final long STEP_TIMEOUT_MS = 60_000;
     private static final int RECENT_PAYROLL_COUNT = 3;
+    private static final List<String> EMPLOYERS = List.of("acme", Employers.DEFAULT, "bolt");
 
     /** One employer's wages for one period. Each wage has a reference of its own. */
     private static final class Payroll {
@@ -62,6 +65,7 @@ public final class PayrollWorkload {
     private final SeededRandom random;
     private final WageAudit audit;
     private final List<Payroll> payrolls = new ArrayList<>();
+    private int misfiledCount;
 
     public PayrollWorkload(Clients clients, Operator operator, Cancellations cancellations) {
         this.clients = clients;
@@ -90,6 +94,9 @@ public final class PayrollWorkload {
     }
 
     private void takeStep(int recentCount, BooleanSupplier isTrafficOn) {
+        if (random.drawChance(0.1)) {
+            sendUnderSeveralEmployers();
+        }
         if (payrolls.isEmpty() || random.drawChance(0.25)) {
             Payroll payroll = createPayroll();
             sendFile(createVersion(payroll));
@@ -118,11 +125,41 @@ public final class PayrollWorkload {
         }
     }
 
+    /** Sends one file under each employer, at about the same time. */
+    private void sendUnderSeveralEmployers() {
+        String payRunId = "misfiled" + misfiledCount++;
+        List<PayoutSubmission> rows = IntStream.range(0, 2)
+                .mapToObj(index -> {
+                    PayoutRequest.Builder wage = createWorker(payRunId, index).toBuilder();
+                    wage.getDestinationBuilder().setAccountNumber("8%05d%03d".formatted(misfiledCount, index));
+                    return new PayoutSubmission(
+                            wage.setIdempotencyKey(PayRunKeys.deriveKey(payRunId, wage.getAccountId(), ""))
+                                    .setReference(WageAudit.createReference(wage.getAccountId()))
+                                    .build(),
+                            payRunId,
+                            "");
+                })
+                .toList();
+        PayFile file = new PayFile(
+                PayFileDeclaration.newBuilder().setPayRunId(payRunId).build(), rows);
+        for (String employer : EMPLOYERS) {
+            cluster.getWorld()
+                    .scheduler()
+                    .schedule(
+                            random.nextLong(MAX_MISFILING_DELAY_MS),
+                            () -> createClient(file.moveToEmployer(employer)).payFile(_ -> {}));
+        }
+    }
+
     /** A payroll with a period may be the next one of the previous payroll's workers, with equal wages. */
     private Payroll createPayroll() {
-        String name = "payroll" + payrolls.size();
+
         Payroll previous = payrolls.isEmpty() ? null : payrolls.getLast();
         boolean isNextPeriod = previous != null && previous.period != null && random.drawChance(0.3);
+        String employer = previous != null && isNextPeriod
+                ? Employers.parseEmployer(previous.name)
+                : EMPLOYERS.get(payrolls.size() % EMPLOYERS.size());
+        String name = Employers.toStoredId(employer, "payroll" + payrolls.size());
         List<PayoutRequest> workers = previous != null && isNextPeriod
                 ? previous.wages
                 : IntStream.range(0, random.nextInt(2, 6))

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.workload;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
@@ -117,7 +118,8 @@ public final class WriteHistory {
                     key);
             verify(
                     getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request))
-                            || bank.isForeign(key),
+                            || bank.isForeign(key)
+                            || isSentUnderOtherEmployer(attempt.request),
                     "false-conflict",
                     "key=%s conflicts although only one request has used it",
                     key);
@@ -126,6 +128,16 @@ public final class WriteHistory {
         if (payout != null) {
             checkWasSent(payout.getEvidence());
         }
+    }
+
+    private boolean isSentUnderOtherEmployer(PayoutRequest request) {
+        String key = request.getIdempotencyKey();
+        return attemptsByKey.entrySet().stream()
+                .filter(other -> !other.getKey().equals(key)
+                        && Employers.toLocalId(other.getKey()).equals(Employers.toLocalId(key)))
+                .flatMap(other -> other.getValue().stream())
+                .anyMatch(other -> other.request.getAmountMinor() == request.getAmountMinor()
+                        && other.request.getDestination().equals(request.getDestination()));
     }
 
     private void checkCommittedPayout(SimulatedCluster cluster, int shard, PayoutEvidence evidence) {

@@ -320,20 +320,6 @@ class PayFileRecoveryTest extends PayFileScenario {
         assertPaymentCount(1, BOB);
     }
 
-    private void restoreCluster(List<ShardBackup> backups) {
-        ShardBackup.restoreCluster(cluster, backups);
-        cluster.healAll();
-        runUntil(
-                "every shard is restored",
-                () -> cluster.getShards().stream()
-                        .allMatch(shard -> cluster.getModel(shard)
-                                .getLedgers()
-                                .lastEntry()
-                                .getValue()
-                                .isForced()));
-        confirmAndSignOff();
-    }
-
     /** From now on, only the home shard's primary and the witnesses get that shard's records. */
     private void startLosingHomeRecords(long seed) {
         startPayroll(seed, new ClusterConfig().setOneRegionWitnesses());

@@ -23,6 +23,7 @@ import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.workload.Cancellations;
 import dev.payoutdb.simulation.workload.PayFileClient;
 import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
@@ -222,5 +223,19 @@ abstract class PayFileScenario extends ForcedScenario {
                     .as("payments of %s", wage)
                     .hasSize(expectedCount);
         }
+    }
+
+    void restoreCluster(List<ShardBackup> backups) {
+        ShardBackup.restoreCluster(cluster, backups);
+        cluster.healAll();
+        runUntil(
+                "every shard is restored",
+                () -> cluster.getShards().stream()
+                        .allMatch(shard -> cluster.getModel(shard)
+                                .getLedgers()
+                                .lastEntry()
+                                .getValue()
+                                .isForced()));
+        confirmAndSignOff();
     }
 }

@@ -23,6 +23,9 @@ final class PayRunHistory {
     /** The state that the change feed last showed for each key. */
     final Map<String, String> feedStates = new HashMap<>();
 
+    /** The stored keys that were submitted for an employer other than that of the feed's reader. */
+    final Set<String> employerKeys = new HashSet<>();
+
     final List<Race> races = new ArrayList<>();
 
     /**
@@ -52,6 +55,12 @@ final class PayRunHistory {
 
     void checkRepetitions(Violations violations) {
         repeatedKeys.forEach(key -> violations.add(Promise.API, "a wage was accepted under a second key", key));
+    }
+
+    void checkFeedScope(Violations violations) {
+        employerKeys.stream()
+                .filter(feedStates::containsKey)
+                .forEach(key -> violations.add(Promise.API, "the change feed showed another employer's payout", key));
     }
 
     void checkRun(String payRunId, FinalRun run, Violations violations) {

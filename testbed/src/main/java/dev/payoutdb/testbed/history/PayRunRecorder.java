@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.payoutdb.core.payout.Employers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,7 @@ public final class PayRunRecorder implements AutoCloseable {
     private static final Duration RUN_INTERVAL = Duration.ofMillis(500);
     private static final int PAYOUTS_PER_REQUEST = 4;
     private static final int MAX_RACE_DELAY_MS = 20;
+    private static final String EMPLOYER = "chaos";
     private static final JavaType TREE_TYPE = ApiModel.JSON.constructType(JsonNode.class);
 
     private final RetryingHttpClient api;
@@ -46,11 +49,13 @@ public final class PayRunRecorder implements AutoCloseable {
     }
 
     private void sendTraffic() {
+        callAsOperator("/v1/employers/" + EMPLOYER, Map.of("expected_version", 0));
         for (int runIndex = 0; !stopped; runIndex++) {
             readFeed();
             String payRunId = "pay-run-" + runIndex;
             List<String> keys = submitPayouts(payRunId);
             repeatWages(payRunId, keys);
+            repeatUnderOtherEmployers(payRunId, keys);
             if (runIndex % 2 == 0) {
                 callApi("/v1/payout-cancellations", Map.of("idempotency_keys", keys, "reason", "chaos"))
                         .findValues("payout")
@@ -122,6 +127,35 @@ public final class PayRunRecorder implements AutoCloseable {
                 .forEach(payout -> history.repeatedKeys.add(getKey(payout)));
     }
 
+    /** Repeats the acknowledged {@code keys} under a second employer, and one of that employer's payouts under the first. */
+    private void repeatUnderOtherEmployers(String payRunId, List<String> keys) {
+        submitAsEmployer(createRequest(payRunId, keys.getFirst())).ifPresent(history.repeatedKeys::add);
+        Map<String, Object> request = createRequest("other-" + payRunId, "other-" + payRunId);
+        history.employerKeys.add(Employers.toStoredId(EMPLOYER, "other-" + payRunId));
+        if (submitAsEmployer(request).isPresent()) {
+            callApi("/v1/payout-batches", Map.of("payouts", List.of(request)))
+                    .findValues("payout")
+                    .forEach(payout -> history.repeatedKeys.add(getKey(payout)));
+        }
+    }
+
+    /** Returns the stored key if the payout was acknowledged. */
+    private Optional<String> submitAsEmployer(Map<String, Object> request) {
+        Map<String, Object> stored = new HashMap<>(request);
+        for (String field : List.of("idempotency_key", "account_id", "pay_run_id")) {
+            stored.computeIfPresent(field, (_, id) -> Employers.toStoredId(EMPLOYER, id.toString()));
+        }
+        return Optional.ofNullable(callAsOperator("/v1/payout-batches", Map.of("payouts", List.of(stored)))
+                        .findValue("payout"))
+                .map(PayRunRecorder::getKey);
+    }
+
+    private JsonNode callAsOperator(String path, Object body) {
+        return operatorApi
+                .<JsonNode>send(path, body, TREE_TYPE)
+                .orElseThrow(() -> new IllegalStateException("path=%s got 404 or 409".formatted(path)));
+    }
+
     private List<JsonNode> submitBatch(Map<String, Object> batch) {
         return callApi("/v1/payout-batches", batch).findValues("error");
     }
@@ -178,6 +212,7 @@ public final class PayRunRecorder implements AutoCloseable {
         Violations violations = new Violations();
         verdict.violations().forEach(violations::add);
         history.checkRepetitions(violations);
+        history.checkFeedScope(violations);
         history.keysByRun.forEach(
                 (payRunId, keys) -> history.checkRun(payRunId, readFinalRun(payRunId, keys), violations));
         history.races.forEach(race -> PayRunHistory.checkRace(
@@ -187,7 +222,9 @@ public final class PayRunRecorder implements AutoCloseable {
 
     public Set<String> getSubmittedKeys() {
         return Stream.concat(
-                        history.keysByRun.values().stream().flatMap(List::stream),
+                        Stream.concat(
+                                history.keysByRun.values().stream().flatMap(List::stream),
+                                history.employerKeys.stream()),
                         history.races.stream().map(PayRunHistory.Race::replacementKey))
                 .collect(Collectors.toSet());
     }

@@ -39,6 +39,7 @@ import java.util.function.Supplier;
 public final class Outbox implements StateListener {
     private static final long EXPIRY_INTERVAL_MS = 50;
     private static final int MAX_HELD_PULLS = 64;
+    private static final long AGE_INTERVAL_MS = 1_000;
 
     private final ShardContext context;
     private final BatchSizeLimit sizeLimit;
@@ -56,6 +57,7 @@ public final class Outbox implements StateListener {
     private final RejectionPolicy rejections;
     private final TrialPayout trial;
 
+    private long oldestDueAgeMs;
     private boolean draining;
     private boolean wasPaused;
     private boolean started;
@@ -81,11 +83,7 @@ public final class Outbox implements StateListener {
         pullers = new Pullers(context, this::recordAcceptance);
         refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard);
         replacements = new ReplacementGate(state, scope, context::getMonotonicMs, this::sendReplacements);
-        queue = new SendQueue(
-                state,
-                new RetainedRows(context.environment().loop(), scope, state),
-                replacements,
-                context::getWallClockMs);
+        queue = new SendQueue(state, context.environment().loop(), scope, replacements, context::getWallClockMs);
     }
 
     RefusalVerifier getRefusals() {
@@ -111,6 +109,10 @@ public final class Outbox implements StateListener {
         started = true;
         wasPaused = state.getHeader().getOutboxPaused();
         context.listen(scope, queue);
+        scope.repeat(AGE_INTERVAL_MS, () -> {
+            long nowMs = context.getWallClockMs();
+            oldestDueAgeMs = Math.max(0, nowMs - queue.findOldestDueTimeMs().orElse(nowMs));
+        });
         context.listen(scope, this);
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
     }
@@ -180,6 +182,11 @@ public final class Outbox implements StateListener {
 
     private boolean isIsolated(List<String> members) {
         return !members.isEmpty() && state.getPayoutView(members.getFirst()).hasIsolation();
+    }
+
+    /** Returns for how long the first pending payout has been due, or 0 without one. */
+    public long getOldestDueAgeMs() {
+        return oldestDueAgeMs;
     }
 
     /** Counts the refused payouts whose wait is no stall, or has its own condition. */

@@ -1,26 +1,29 @@
 package dev.payoutdb.server.node.outbox;
 
-import com.google.common.collect.Iterables;
 import dev.payoutdb.core.proto.Isolation;
+import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
- * Chooses the members of the next batch. New payouts wait in memory, and everything else is read from the pending
- * index, so that a backlog needs no memory and does not delay new payouts. The payouts of rejected requests have their
+ * Chooses the members of the next batch. New payouts wait in a {@link FairQueue}, and everything else is read from the pending
+ * index, oldest first, so that a backlog needs no memory and does not delay new payouts. The payouts of rejected requests have their
  * own queue and their own batches.
  */
 final class SendQueue implements StateListener {
@@ -29,11 +32,19 @@ final class SendQueue implements StateListener {
     static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long NO_BACKLOG = Long.MAX_VALUE;
     private static final int READ_AHEAD_BATCHES = 2;
+    /** A run that newer ones have overtaken for this many batches joins the backlog. */
+    private static final int MAX_OVERTAKING_BATCHES = 32;
 
     private final ShardState state;
     private final RetainedRows rows;
     private final ReplacementGate replacements;
-    private final Deque<IndexEntry> fresh = new ArrayDeque<>();
+    private final FairQueue fresh = new FairQueue(MAX_FRESH_ENTRIES, this::addToBacklog);
+
+    /** Payouts of the backlog that may overtake its oldest: those that became sendable after their commit, and those of an earlier epoch. */
+    private final FairQueue overtaking = new FairQueue(MAX_FRESH_ENTRIES, _ -> {});
+
+    private final BacklogSurvey survey;
+    private final Deque<String> confirmedReplacements = new ArrayDeque<>();
 
     private final IsolationQueue isolated = new IsolationQueue();
     private final BackoffQueue backoffs = new BackoffQueue();
@@ -54,14 +65,20 @@ final class SendQueue implements StateListener {
 
     private int batchBytes;
 
-    /** The last commit position of {@link #fresh} that was read ahead. */
-    private long freshReadPosition;
+    private int overtakingBatchCount;
 
-    SendQueue(ShardState state, RetainedRows rows, ReplacementGate replacements, LongSupplier wallClockMs) {
+    /** The applied position before the first new payout, or -1 until there is one. */
+    private long inheritedPosition = -1;
+
+    /** The pending index has no entry at or before this position. */
+    private long settledPosition;
+
+    SendQueue(ShardState state, EventLoop loop, Scope scope, ReplacementGate replacements, LongSupplier wallClockMs) {
+        survey = new BacklogSurvey(loop, scope, state, overtaking, () -> backlogPosition);
         this.replacements = replacements;
         this.wallClockMs = wallClockMs;
         this.state = state;
-        this.rows = rows;
+        rows = new RetainedRows(loop, scope, state);
     }
 
     @Override
@@ -69,18 +86,36 @@ final class SendQueue implements StateListener {
         if (!PayoutRules.isSendable(payout)) {
             return;
         }
+        settledPosition = Math.min(settledPosition, payout.getCommitPosition() - 1);
         if (payout.hasIsolation()) {
             addIsolated(payout);
             return;
         }
-        if (payout.getCommitPosition() != position) {
-            addToBacklog(payout.getCommitPosition());
+        PayoutEvidence evidence = payout.getEvidence();
+        IndexEntry entry = new IndexEntry(payout.getCommitPosition(), evidence.getIdempotencyKey());
+        if (entry.position() == position) {
+            if (inheritedPosition < 0) {
+                inheritedPosition = position - 1;
+            }
+            fresh.addPayout(entry, evidence.getPayRunId());
             return;
         }
-        fresh.add(new IndexEntry(position, payout.getEvidence().getIdempotencyKey()));
-        if (fresh.size() > MAX_FRESH_ENTRIES) {
-            addToBacklog(fresh.removeFirst().position());
+        addToBacklog(entry.position());
+        if (!evidence.getPayRunId().isEmpty()) {
+            overtaking.addPayout(entry, evidence.getPayRunId());
         }
+    }
+
+    /** Returns when the first payout of the pending index became due. */
+    OptionalLong findOldestDueTimeMs() {
+        List<IndexEntry> oldest = state.scanPending(settledPosition, 1);
+        if (oldest.isEmpty()) {
+            settledPosition = state.getApplied().getPosition();
+            return OptionalLong.empty();
+        }
+        settledPosition = oldest.getFirst().position() - 1;
+        return OptionalLong.of(
+                state.getPayoutView(oldest.getFirst().idempotencyKey()).getCreatedAtMs());
     }
 
     private void addIsolated(StoredPayoutOrBuilder payout) {
@@ -129,9 +164,7 @@ final class SendQueue implements StateListener {
 
     /** Makes the replacements {@code keys} the next payouts, so that their confirmation does not expire behind others. */
     void addConfirmedReplacements(List<String> keys) {
-        keys.reversed()
-                .forEach(key ->
-                        fresh.addFirst(new IndexEntry(state.getPayoutView(key).getCommitPosition(), key)));
+        keys.reversed().forEach(confirmedReplacements::addFirst);
     }
 
     boolean hasIsolatedPayouts() {
@@ -140,26 +173,53 @@ final class SendQueue implements StateListener {
 
     /** Returns whether {@link #reserve} has nothing to examine. */
     boolean isEmpty() {
-        return (unapplied.isEmpty() || heldPosition > 0) && fresh.isEmpty() && !hasBacklog();
+        return (unapplied.isEmpty() || heldPosition > 0)
+                && fresh.isEmpty()
+                && confirmedReplacements.isEmpty()
+                && !hasBacklog();
     }
 
     private boolean hasBacklog() {
         return !scanned.isEmpty() || backlogPosition != NO_BACKLOG;
     }
 
-    /** Reserves up to {@code limit} sendable payouts. New ones and the backlog each get half if both need it. */
+    /** Reserves up to {@code limit} sendable payouts. New ones and the backlog each get half if both need it, and the backlog gives half of its part to {@link #overtaking}. */
     List<String> reserve(int limit) {
         List<String> keys = new ArrayList<>();
         batchBytes = 0;
         if (hasBacklog()) {
             reserveFresh(keys, (limit + 1) / 2, MAX_BATCH_BYTES / 2);
         }
+        int freshCount = keys.size();
+        reserveOvertaking(keys, (keys.size() + limit + 1) / 2);
         int backlogStartIndex = keys.size();
         reserveBacklog(keys, limit);
         int backlogCount = keys.size() - backlogStartIndex;
         reserveFresh(keys, limit, MAX_BATCH_BYTES);
-        readAhead(keys.size() - backlogCount, backlogCount);
+        int overtakingCount = backlogStartIndex - freshCount;
+        readAhead(keys.size() - backlogCount - overtakingCount, overtakingCount, backlogCount);
+        preventStarvation();
+        survey.start(inheritedPosition < 0 ? state.getApplied().getPosition() : inheritedPosition);
         return keys;
+    }
+
+    private void reserveOvertaking(List<String> keys, int limit) {
+        if (!hasBacklog()) {
+            overtaking.clear();
+        }
+        for (int count = 0;
+                count < MAX_SCANNED_ENTRIES && keys.size() < limit && !overtaking.isEmpty() && !isBatchFull();
+                count++) {
+            reserveIfSendable(keys, overtaking.takeKey());
+        }
+    }
+
+    private void preventStarvation() {
+        overtakingBatchCount = fresh.hasSeveralRuns() ? overtakingBatchCount + 1 : 0;
+        if (overtakingBatchCount == MAX_OVERTAKING_BATCHES) {
+            overtakingBatchCount = 0;
+            addToBacklog(fresh.findOldestPosition());
+        }
     }
 
     /** Reserves {@code keys}, which an unapplied record makes sendable. */
@@ -191,15 +251,11 @@ final class SendQueue implements StateListener {
         return keys;
     }
 
-    /** Loads the members of the next batches, assuming that each takes {@code freshCount} and {@code backlogCount}. */
-    private void readAhead(int freshCount, int backlogCount) {
+    /** Loads the members of the next batches, assuming that each takes these counts. */
+    private void readAhead(int freshCount, int overtakingCount, int backlogCount) {
         List<String> keys = new ArrayList<>();
-        for (IndexEntry entry : Iterables.limit(fresh, READ_AHEAD_BATCHES * freshCount)) {
-            if (entry.position() > freshReadPosition) {
-                freshReadPosition = entry.position();
-                keys.add(entry.idempotencyKey());
-            }
-        }
+        fresh.collectUnreadKeys(READ_AHEAD_BATCHES * freshCount, keys);
+        overtaking.collectUnreadKeys(READ_AHEAD_BATCHES * overtakingCount, keys);
         int missingCount = READ_AHEAD_BATCHES * backlogCount - scanned.size();
         if (missingCount > 0 && backlogPosition != NO_BACKLOG) {
             scanBacklog(missingCount).forEach(entry -> keys.add(entry.idempotencyKey()));
@@ -219,8 +275,11 @@ final class SendQueue implements StateListener {
     }
 
     private void reserveFresh(List<String> keys, int limit, int maxBytes) {
+        while (keys.size() < limit && batchBytes < maxBytes && !confirmedReplacements.isEmpty()) {
+            reserveIfSendable(keys, confirmedReplacements.removeFirst());
+        }
         while (keys.size() < limit && batchBytes < maxBytes && !fresh.isEmpty()) {
-            reserveIfSendable(keys, fresh.removeFirst().idempotencyKey());
+            reserveIfSendable(keys, fresh.takeKey());
         }
         while (keys.size() < limit && batchBytes < maxBytes && !unapplied.isEmpty() && heldPosition == 0) {
             UnappliedPayout payout = unapplied.removeFirst();

@@ -22,7 +22,7 @@ import java.util.Set;
  * without files. After a start from disks that may be old, the shards' newest payouts tell whether it has. Nothing is sealed until it is complete. A failover starts it again.
  */
 final class HomeRebuild {
-    private static final long CHECK_INTERVAL_MS = 250;
+    static final long CHECK_INTERVAL_MS = 250;
 
     /** A payout of a lost file follows the last surviving record, by the clock of another machine. */
     private static final long CLOCK_MARGIN_MS = 10_000;
@@ -77,8 +77,7 @@ final class HomeRebuild {
     private void checkForLostFiles(Ledger ledger) {
         long epoch = context.getCommitted().getEpoch();
         PayoutScan newestPayouts = PayoutScan.newBuilder()
-                .setSinceMs(Math.max(
-                        getTimeBeforeMs(ledger) - CLOCK_MARGIN_MS, context.getWallClockMs() - ClaimIndex.RETENTION_MS))
+                .setSinceMs(getLossStartMs(context, ledger))
                 .setWithoutRunSinceMs(Long.MAX_VALUE)
                 .build();
         homes.wageImport.findLostFile(newestPayouts, isFound -> {
@@ -93,8 +92,14 @@ final class HomeRebuild {
         });
     }
 
+    /** Returns since when payouts may rely on records that the epoch of {@code ledger} lacks, but at most 35 days ago. */
+    static long getLossStartMs(ShardContext context, Ledger ledger) {
+        return Math.max(
+                getTimeBeforeMs(context, ledger) - CLOCK_MARGIN_MS, context.getWallClockMs() - ClaimIndex.RETENTION_MS);
+    }
+
     /** Returns a time at or before that of the last record which the epoch of {@code ledger} took over from its predecessor. */
-    private long getTimeBeforeMs(Ledger ledger) {
+    private static long getTimeBeforeMs(ShardContext context, Ledger ledger) {
         ShardLog log = context.getLog();
         if (ledger.getEndPosition() <= log.getBase().getPosition()) {
             return 0;

@@ -69,7 +69,7 @@ public final class PayFileService {
                         && context.getState().permits(ShardOperation.READ_ROWS));
         homes = new Homes(context, scope, rows);
         employers = new EmployerRegistry(homes);
-        paymentClaims = new PaymentClaims(rows, context.getState(), commitLog, appender);
+        paymentClaims = new PaymentClaims(homes, commitLog, appender);
         rebuild = new HomeRebuild(homes, scope);
     }
 
@@ -81,6 +81,7 @@ public final class PayFileService {
     public void start() {
         rows.queueTask(1, () -> CancellationIndexer.resumeIndexing(homes));
         rows.queueTask(1, rebuild::startIfHome);
+        rows.queueTask(1, () -> paymentClaims.rebuildClaims(scope));
         new FileExpiry(homes, scope).start();
     }
 
@@ -109,7 +110,7 @@ public final class PayFileService {
                 .setPayFile(content));
         Runnable refuseSeal = () -> onComplete.accept(createSealRefusal());
         if (request.hasClaimPayments()) {
-            if (WageServer.hasEveryPayout(context.getState())) {
+            if (paymentClaims.mayClaim()) {
                 paymentClaims.claimPayments(request.getClaimPayments().getRowsList(), reply);
             } else {
                 refuseSeal.run();

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
@@ -9,9 +10,11 @@ import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
+import dev.payoutdb.server.protocol.Scope;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +29,7 @@ final class PaymentClaims {
     private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {1});
     private static final int HASH_BYTES = 16;
 
+    private final Homes homes;
     private final HomeRows rows;
     private final ShardState state;
     private final CommitLog commitLog;
@@ -34,11 +38,50 @@ final class PaymentClaims {
     /** Null until the first use, which follows the application of the previous epoch's tail. */
     private @Nullable Boolean hasClaims;
 
-    PaymentClaims(HomeRows rows, ShardState state, CommitLog commitLog, PayoutAppender appender) {
-        this.rows = rows;
-        this.state = state;
+    private boolean isRebuilt;
+
+    PaymentClaims(Homes homes, CommitLog commitLog, PayoutAppender appender) {
+        this.homes = homes;
+        rows = homes.rows;
+        state = homes.context.getState();
         this.commitLog = commitLog;
         this.appender = appender;
+    }
+
+    /** Returns whether the shard has the claims, and the default employer's payouts, of all that may have been paid. */
+    boolean mayClaim() {
+        return isRebuilt && WageServer.hasEveryPayout(state);
+    }
+
+    /** Reads the claims that a restore or a forced failover has lost from all shards' payouts. It must run in a task of {@link HomeRows}. */
+    void rebuildClaims(Scope scope) {
+        long lossEpoch = state.getLedgers().getDataLossEpoch();
+        long rebuiltEpoch = homes.getShardRow().getPaymentClaimsEpoch();
+        if (lossEpoch <= rebuiltEpoch) {
+            isRebuilt = true;
+            return;
+        }
+        if (!WageServer.hasEveryPayout(state)) {
+            scope.schedule(HomeRebuild.CHECK_INTERVAL_MS, () -> rows.queueTask(1, () -> rebuildClaims(scope)));
+            return;
+        }
+        long sinceMs = state.getLedgers().getAll().stream()
+                .filter(ledger ->
+                        ledger.getEpoch() > rebuiltEpoch && (ledger.isForced() || ledger.mayFollowLostRecords()))
+                .mapToLong(ledger -> HomeRebuild.getLossStartMs(homes.context, ledger))
+                .min()
+                .orElse(0);
+        homes.wageImport.scanPayouts(
+                PayoutScan.newBuilder()
+                        .setForPaymentClaims(true)
+                        .setSinceMs(sinceMs)
+                        .setWithoutRunSinceMs(sinceMs)
+                        .build(),
+                wages -> wages.forEach(wage -> claimPayment(wage.getClaim())),
+                () -> {
+                    homes.updateShardRow(shard -> shard.setPaymentClaimsEpoch(lossEpoch));
+                    isRebuilt = true;
+                });
     }
 
     /** Returns whether {@code request} is of the employer default, and another employer has claimed its payment. */
@@ -78,6 +121,7 @@ final class PaymentClaims {
         return appender.getUnappliedPosition(Employers.toLocalId(payment.getIdempotencyKey())) != 0;
     }
 
+    @CanIgnoreReturnValue
     private boolean claimPayment(WageClaim payment) {
         ByteString key = createKey(payment);
         ByteString employer = ByteString.copyFromUtf8(Employers.parseEmployer(payment.getIdempotencyKey()));

@@ -64,7 +64,12 @@ final class WageImport {
 
     /** Calls {@code onComplete} in a task of {@link HomeRows}, once every shard has answered. */
     void importPayouts(PayoutScan scan, Runnable onComplete) {
-        visitShards((shard, onScanned) -> scanPage(shard, scan, this::addWages, onScanned), onComplete);
+        scanPayouts(scan, this::addWages, onComplete);
+    }
+
+    /** Calls both callbacks in tasks of {@link HomeRows}. */
+    void scanPayouts(PayoutScan scan, Consumer<List<Wage>> onWages, Runnable onComplete) {
+        visitShards((shard, onScanned) -> scanPage(shard, scan, onWages, onScanned), onComplete);
     }
 
     /** Tells {@code onComplete}, in a task of {@link HomeRows}, whether {@code scan} has a row of a file that the home shard lacks. */
@@ -72,7 +77,7 @@ final class WageImport {
         boolean[] isFound = {false};
         Consumer<List<Wage>> check = wages -> isFound[0] |= wages.stream()
                 .anyMatch(wage -> isUnknown(wage) && !isReplacementWithinRun(wage.getClaim(), wage.getPayRunId()));
-        visitShards((shard, onScanned) -> scanPage(shard, scan, check, onScanned), () -> onComplete.accept(isFound[0]));
+        scanPayouts(scan, check, () -> onComplete.accept(isFound[0]));
     }
 
     /** Calls {@code visitor} for each shard with the callback that ends its visit, a few shards at a time. */

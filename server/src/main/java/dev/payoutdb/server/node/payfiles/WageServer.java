@@ -102,6 +102,11 @@ public final class WageServer {
         streamOwnKeys(query, entries)
                 .map(state::getPayoutView)
                 .filter(payout -> isSelected(payout, query.getScanPayouts()))
+                .filter(payout -> !query.getScanPayouts().getForPaymentClaims()
+                        || context.getTopology()
+                                        .getShardMap()
+                                        .getPaymentShard(payout.getEvidence().getAccountId())
+                                == query.getHomeShard())
                 .forEach(payout -> reply.addWages(createWage(payout)));
         return entries.isEmpty()
                 ? reply
@@ -109,7 +114,11 @@ public final class WageServer {
     }
 
     private Stream<String> streamOwnKeys(WageQuery query, List<IndexEntry> entries) {
-        return entries.stream().map(IndexEntry::idempotencyKey).filter(key -> hasHome(key, query.getHomeShard()));
+        return entries.stream()
+                .map(IndexEntry::idempotencyKey)
+                .filter(key -> query.getScanPayouts().getForPaymentClaims()
+                        ? !Employers.matchesFilter(key, Employers.DEFAULT)
+                        : hasHome(key, query.getHomeShard()));
     }
 
     private boolean hasHome(String storedId, int homeShard) {

@@ -1,0 +1,156 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.workload.PayFileClient;
+import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
+import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Several employers, of which one has the home of the employer default, and one has the other shard. */
+class EmployerTest extends PayFileScenario {
+    private static final String NEAR = findEmployer(HOME_SHARD);
+    private static final String FAR = findEmployer(OTHER_SHARD);
+
+    private static String findEmployer(int homeShard) {
+        return IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> "employer-" + number)
+                .filter(employer -> SHARD_MAP.getHomeShard(employer) == homeShard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static PayFile createFile(String employer, PayFileDeclaration.Builder declaration, Wage... wages) {
+        return new PayFile(declaration.build(), createRows(declaration.getPayRunId(), List.of(wages)))
+                .moveToEmployer(employer);
+    }
+
+    private Outcome payAs(String employer, PayFileDeclaration.Builder declaration, Wage... wages) {
+        return runClient(new PayFileClient(clients, operator, createFile(employer, declaration, wages)));
+    }
+
+    private static void assertConflicts(Outcome outcome) {
+        assertThat(outcome.results())
+                .isNotEmpty()
+                .allSatisfy(result -> assertError(result, ErrorCode.IDEMPOTENCY_CONFLICT));
+    }
+
+    @Test
+    void comparesAFileOnlyWithItsEmployersFiles() {
+        startPayroll(1);
+        pay(declareRun("january"), ANN, BOB);
+        cancelRun("january");
+
+        for (String employer : List.of(NEAR, FAR)) {
+            assertThat(payAs(employer, declareRun("pay-" + employer), ANN, BOB).countCommittedRows())
+                    .isEqualTo(2);
+            assertFindings(payAs(employer, declareRun("retry"), ANN), Kind.REPEATED_WAGE);
+        }
+    }
+
+    @Test
+    void correctsACancelledRunOfAnEmployer() {
+        startPayroll(1);
+        setOutboxesPaused(true);
+        payAs(FAR, declareRun("january"), ANN, BOB);
+        cancelRun(Employers.toStoredId(FAR, "january"));
+        setOutboxesPaused(false);
+
+        assertFindings(payAs(FAR, declareRun("undeclared"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
+        assertThat(payAs(FAR, declareCorrection("fix", "january"), ANN.withAmount(1), BOB)
+                        .countCommittedRows())
+                .isEqualTo(2);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void refusesARerunUnderAnotherEmployer() {
+        startPayroll(1);
+        payAs(NEAR, declareRun("january"), ANN, BOB);
+        pay(declareRun("other"), CYD);
+        cluster.getShards().forEach(shard -> cluster.getPrimary(shard).crash());
+        cluster.runFor(OBSERVATION_MS);
+
+        assertConflicts(payAs(FAR, declareRun("january"), ANN, BOB));
+        assertConflicts(payAs(Employers.DEFAULT, declareRun("january"), ANN, BOB));
+        assertConflicts(payAs(FAR, declareRun("other"), CYD));
+        assertPaymentCount(1, ANN, BOB, CYD);
+    }
+
+    @SeededTest
+    void paysOneOfConcurrentFilesUnderSeveralEmployers(long seed) {
+        startPayroll(seed);
+        List<Wage> wages = createWages("w", 60);
+        for (String employer : List.of(NEAR, FAR)) {
+            payAs(
+                    employer,
+                    declareRun("first"),
+                    ANN.withAccountId(employer).withAccountNumber("1" + employer.hashCode()));
+        }
+        List<Object> replies = new ArrayList<>();
+
+        for (int index = 0; index < wages.size(); index++) {
+            Wage wage = wages.get(index);
+            for (String employer : List.of(NEAR, FAR, Employers.DEFAULT)) {
+                createSession()
+                        .submitFileRows(
+                                createFile(employer, declareRun(""), wage).rows(), false, replies::add);
+                cluster.runFor(index);
+            }
+        }
+
+        runUntil("every write is answered", () -> replies.size() == 3 * wages.size());
+        assertPaymentCount(1, wages.toArray(Wage[]::new));
+    }
+
+    @Test
+    void paysWhileAnotherEmployersHomeIsDown() {
+        startPayroll(1);
+        cluster.getNodes(HOME_SHARD).forEach(Machine::crash);
+
+        PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), ANN, BOB));
+
+        assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
+    }
+
+    @SeededTest
+    void refusesRepetitionsAndALostEmployerAfterARestore(long seed) {
+        startPayroll(seed);
+        cluster.runFor(3_000);
+        List<ShardBackup> backups = cluster.getShards().stream()
+                .map(shard -> ShardBackup.create(cluster.getPrimary(shard)))
+                .toList();
+        payAs(FAR, declareRun("january"), ANN, BOB);
+        for (Wage wage : List.of(ANN, BOB)) {
+            awaitState(Employers.toStoredId(FAR, wage.deriveKey("january")), PayoutState.PAID);
+        }
+
+        restoreCluster(backups);
+        cluster.runFor(OBSERVATION_MS);
+
+        assertError(
+                this.<List<Result<WrittenPayout>>>awaitResult(onResults -> createSession()
+                                .submitFileRows(
+                                        createFile(FAR, declareRun(""), CYD).rows(), false, onResults))
+                        .getFirst(),
+                ErrorCode.INVALID_REQUEST);
+        assertConflicts(payAs(NEAR, declareRun("january"), ANN, BOB));
+        assertConflicts(payAs(Employers.DEFAULT, declareRun("january"), ANN, BOB));
+        assertFindings(payAs(FAR, declareRun("retry"), ANN.withAmount(1)), Kind.REPEATED_WAGE);
+        assertThat(payAs(FAR, declareRun("january"), ANN, BOB).countCommittedRows())
+                .isEqualTo(2);
+        assertPaymentCount(1, ANN, BOB);
+    }
+}
