@@ -69,4 +69,16 @@ class PayRunHistoryTest {
 
         assertThat(violations.toList()).hasSize(expectedCount);
     }
+
+    @Test
+    void reportsAnotherEmployersPayoutInTheFeed() {
+        Violations violations = new Violations();
+        history.employerKeys.addAll(List.of("sent", "hidden"));
+
+        history.checkFeedScope(violations);
+
+        assertThat(violations.toList())
+                .extracting(Violations.Violation::rule)
+                .containsExactly("the change feed showed another employer's payout");
+    }
 }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Finds the small runs in the backlog that a new primary has inherited, newest first, so that they need not wait for the older payouts.
+ * Finds the small runs in the backlog that a new primary has inherited or an outage has left, newest first, so that they need not wait for the older payouts.
  * It begins after the first batches, so a failover does not wait for it.
  */
 final class BacklogSurvey {
@@ -26,7 +26,9 @@ final class BacklogSurvey {
     private final ShardState state;
     private final FairQueue queue;
     private final LongSupplier backlogPosition;
-    private boolean isStarted;
+
+    /** Counts the starts, because each one ends the previous survey. */
+    private int startCount;
 
     /** @param backlogPosition the position up to which the oldest payouts have been taken */
     BacklogSurvey(EventLoop loop, Scope scope, ShardState state, FairQueue queue, LongSupplier backlogPosition) {
@@ -37,22 +39,18 @@ final class BacklogSurvey {
         this.backlogPosition = backlogPosition;
     }
 
-    /** Only the first call has an effect. */
     void start(long lastPosition) {
-        if (isStarted) {
-            return;
-        }
-        isStarted = true;
+        int surveyNumber = ++startCount;
         scope.schedule(START_DELAY_MS, () -> {
             if (backlogPosition.getAsLong() < lastPosition
                     && !state.getPayRuns().scanPayRunIds("", "", 1).isEmpty()) {
-                surveyRange(lastPosition);
+                surveyRange(surveyNumber, lastPosition);
             }
         });
     }
 
-    private void surveyRange(long lastPosition) {
-        if (lastPosition <= backlogPosition.getAsLong() || queue.isFull()) {
+    private void surveyRange(int surveyNumber, long lastPosition) {
+        if (surveyNumber != startCount || lastPosition <= backlogPosition.getAsLong() || queue.isFull()) {
             return;
         }
         long afterPosition = Math.max(0, lastPosition - POSITIONS_PER_STEP);
@@ -60,7 +58,7 @@ final class BacklogSurvey {
         ReadAhead.runWithPayouts(
                 loop, state, entries.stream().map(IndexEntry::idempotencyKey).toList(), scope.guard(() -> {
                     offerSmallRuns(entries);
-                    scope.schedule(STEP_INTERVAL_MS, () -> surveyRange(afterPosition));
+                    scope.schedule(STEP_INTERVAL_MS, () -> surveyRange(surveyNumber, afterPosition));
                 }));
     }
 

@@ -67,8 +67,8 @@ final class SendQueue implements StateListener {
 
     private int overtakingBatchCount;
 
-    /** The applied position before the first new payout, or -1 until there is one. */
-    private long inheritedPosition = -1;
+    /** Whether the backlog may have small runs that neither queue knows. */
+    private boolean needsSurvey = true;
 
     /** The pending index has no entry at or before this position. */
     private long settledPosition;
@@ -94,9 +94,7 @@ final class SendQueue implements StateListener {
         PayoutEvidence evidence = payout.getEvidence();
         IndexEntry entry = new IndexEntry(payout.getCommitPosition(), evidence.getIdempotencyKey());
         if (entry.position() == position) {
-            if (inheritedPosition < 0) {
-                inheritedPosition = position - 1;
-            }
+
             fresh.addPayout(entry, evidence.getPayRunId());
             return;
         }
@@ -137,6 +135,7 @@ final class SendQueue implements StateListener {
     void setHeldPosition(long position) {
         if (position < heldPosition) {
             addToBacklog(position + 1);
+            needsSurvey = true;
         }
         heldPosition = position;
     }
@@ -199,7 +198,10 @@ final class SendQueue implements StateListener {
         int overtakingCount = backlogStartIndex - freshCount;
         readAhead(keys.size() - backlogCount - overtakingCount, overtakingCount, backlogCount);
         preventStarvation();
-        survey.start(inheritedPosition < 0 ? state.getApplied().getPosition() : inheritedPosition);
+        if (needsSurvey) {
+            needsSurvey = false;
+            survey.start(state.getApplied().getPosition());
+        }
         return keys;
     }
 
