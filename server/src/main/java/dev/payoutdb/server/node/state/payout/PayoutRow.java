@@ -25,11 +25,10 @@ import org.jspecify.annotations.Nullable;
  * and body stay in the bytes of the record or the stored row that they came from. Only a row with other fields has a message.
  * See journal/flat-rows.md.
  */
-public final class PayoutRow extends ForwardingPayout {
+public final class PayoutRow extends ForwardingPayout implements RowWriter.Encodable {
     private static final StoredPayout NO_RARE_FIELDS = StoredPayout.getDefaultInstance();
 
     private static final byte[] NO_KEY = {};
-    private static final int COMMON_FIELD_COUNT = 13;
 
     private ByteString evidenceBytes = ByteString.EMPTY;
     private ByteString body = ByteString.EMPTY;
@@ -121,19 +120,17 @@ public final class PayoutRow extends ForwardingPayout {
     }
 
     /** Returns the bytes that Protobuf gives the {@link StoredPayout}. The caller must not change them. */
+    @Override
     public byte[] encodeRow() {
-        if (encoded != null) {
-            return encoded;
-        }
+        return encoded != null ? encoded : encodeRow(new RowWriter());
+    }
+
+    @Override
+    public void writeRow(RowWriter writer) {
         if (hasRareFields()) {
-            return toMessage().toByteArray();
+            writer.writeRawBytes(toMessage().toByteArray());
+            return;
         }
-        byte[] receiptIdBytes = StateLayout.encodeString(receiptId);
-        RowWriter writer = new RowWriter(COMMON_FIELD_COUNT * RowWriter.MAX_FIELD_OVERHEAD_BYTES
-                + evidenceBytes.size()
-                + body.size()
-                + previousKey.length
-                + receiptIdBytes.length);
         writer.writeBytes(StoredPayout.EVIDENCE_FIELD_NUMBER, evidenceBytes);
         writer.writeBytes(StoredPayout.BODY_FIELD_NUMBER, body);
         writer.writeVarint(StoredPayout.STATE_FIELD_NUMBER, state.getNumber());
@@ -143,11 +140,10 @@ public final class PayoutRow extends ForwardingPayout {
         writer.writeVarint(StoredPayout.VERSION_FIELD_NUMBER, version);
         writer.writeVarint(StoredPayout.CREATED_AT_MS_FIELD_NUMBER, createdAtMs);
         writer.writeVarint(StoredPayout.UPDATED_AT_MS_FIELD_NUMBER, updatedAtMs);
-        writer.writeBytes(StoredPayout.RECEIPT_ID_FIELD_NUMBER, receiptIdBytes);
+        writer.writeBytes(StoredPayout.RECEIPT_ID_FIELD_NUMBER, StateLayout.encodeString(receiptId));
         writer.writeVarint(StoredPayout.BATCH_POSITION_FIELD_NUMBER, batchPosition);
         writer.writeBytes(StoredPayout.PREVIOUS_KEY_FIELD_NUMBER, previousKey);
         writer.writeVarint(StoredPayout.CHANGE_POSITION_FIELD_NUMBER, changePosition);
-        return writer.toByteArray();
     }
 
     @Override
@@ -212,6 +208,7 @@ public final class PayoutRow extends ForwardingPayout {
                 .clearPreviousKey()
                 .clearChangePosition()
                 .build();
+        rareFields = rareFields.getSerializedSize() == 0 ? NO_RARE_FIELDS : rareFields;
         lifecycle = null;
         summary = null;
     }
@@ -230,7 +227,7 @@ public final class PayoutRow extends ForwardingPayout {
         summary = null;
     }
 
-    /** @param newPreviousKey in UTF-8 */
+    /** Sets the fields that never change. {@code newPreviousKey} is in UTF-8. */
     public void setCommit(RecordStamp stamp, byte[] newPreviousKey) {
         commitEpoch = stamp.epoch();
         commitPosition = stamp.position();
@@ -256,8 +253,9 @@ public final class PayoutRow extends ForwardingPayout {
         return !wasOpen;
     }
 
+    @SuppressWarnings("ReferenceEquality") // assignFields replaces an empty message with this one.
     public boolean hasRareFields() {
-        return rareFields.getSerializedSize() > 0;
+        return rareFields != NO_RARE_FIELDS;
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class PayRunTable {
                         PayRun::new,
                         StoredPayRun::toByteArray,
                         bytes -> Protos.parse(StoredPayRun.parser(), bytes),
-                        run -> RUN_BYTES + 2 * run.openPage.getMaxEncodedBytes()));
+                        run -> RUN_BYTES + 2 * run.openPage.getEncodedBytes()));
         pages = new RowTable<>(
                 store,
                 pagePrefix,
@@ -158,7 +158,7 @@ public final class PayRunTable {
         runs.addDirtyBytes(ENTRY_BYTES);
         if (run.openPage.getEntryCount() == PAGE_ENTRY_COUNT) {
             String pageKey = formatPageKey(payout.getPayRunId(), entryIndex / PAGE_ENTRY_COUNT);
-            pages.addPacked(pageKey, run.openPage.encodePage());
+            pages.addPacked(pageKey, run.openPage.encodeRow());
             run.openPage.clear();
         }
     }

@@ -38,6 +38,10 @@ final class PayRunRows {
 
     /** Returns 1 if the row of {@code payout} has an earlier paid payout, plus 1 if it has a later one. */
     private static int countPaidDirections(ShardState state, StoredPayoutOrBuilder payout) {
+        if (payout.getEvidence().getReplaces().isEmpty()
+                && payout.getReplacedBy().isEmpty()) {
+            return 0;
+        }
         return (PayoutRules.hasPaidPredecessor(payout, state::findPayoutView) ? 1 : 0)
                 + (PayoutRules.reachesPaidPayout(payout, StoredPayoutOrBuilder::getReplacedBy, state::findPayoutView)
                         ? 1

@@ -9,19 +9,16 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /** The mutable form of a {@link StoredAccount}. Every payout decodes and encodes one, so that builds no message. */
-public final class Account {
-    /** Bounds the encoded fields other than the totals and the newest key's characters. */
-    private static final int MAX_SCALAR_BYTES = 40;
+public final class Account implements RowWriter.Encodable {
 
     private static final byte[] NO_KEY = {};
 
     /** The field of {@link StoredAccount} that releases before 0.7.0 wrote, and that nothing reads. */
     private static final int RETIRED_FIELD_NUMBER = 6;
 
-    private final TotalSet totals = new TotalSet(List.of());
+    private final TotalSet totals = new TotalSet();
     private long payoutCount;
     private byte[] newestKey = NO_KEY;
     private long versionEpoch;
@@ -48,15 +45,14 @@ public final class Account {
         return account;
     }
 
-    /** Returns the bytes that Protobuf gives the {@link StoredAccount}. The account must have a payout. */
-    public byte[] encodeRow() {
-        RowWriter writer = new RowWriter(MAX_SCALAR_BYTES + newestKey.length + totals.getMaxEncodedBytes());
+    /** Writes the bytes that Protobuf gives the {@link StoredAccount}. */
+    @Override
+    public void writeRow(RowWriter writer) {
         writer.writeVarint(StoredAccount.PAYOUT_COUNT_FIELD_NUMBER, payoutCount);
         totals.writeTotals(StoredAccount.TOTALS_FIELD_NUMBER, writer);
         writer.writeBytes(StoredAccount.NEWEST_KEY_FIELD_NUMBER, newestKey);
         writer.writeVarint(StoredAccount.VERSION_EPOCH_FIELD_NUMBER, versionEpoch);
         writer.writeVarint(StoredAccount.VERSION_FIELD_NUMBER, version);
-        return writer.toByteArray();
     }
 
     public String getNewestKey() {

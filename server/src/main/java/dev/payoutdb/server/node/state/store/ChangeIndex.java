@@ -32,7 +32,7 @@ public final class ChangeIndex {
         return position << ORDINAL_BITS | MAX_ORDINAL;
     }
 
-    /** @param idempotencyKey in UTF-8 */
+    /** Adds a change of the payout whose key in UTF-8 is {@code idempotencyKey}. */
     public void recordUpdate(byte[] idempotencyKey, long position) {
         lastIndex = Math.max(lastIndex, position << ORDINAL_BITS) + 1;
         checkState(lastIndex <= getEndIndex(position), "The record at position=%s changes too many payouts", position);

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The mutable form of a {@link PositionIndexPage}. It keeps its keys in UTF-8, so that encoding it only copies them. */
-public final class IndexPage {
-    private final LongArrayList positions = new LongArrayList();
-    private final List<byte[]> keys = new ArrayList<>();
+public final class IndexPage implements RowWriter.Encodable {
+    private final LongArrayList positions = new LongArrayList(0);
+    private final List<byte[]> keys = new ArrayList<>(0);
     private int positionBytes;
     private int keyBytes;
 
@@ -24,7 +24,8 @@ public final class IndexPage {
         positions.add(position);
         keys.add(idempotencyKey);
         positionBytes += CodedOutputStream.computeUInt64SizeNoTag(position);
-        keyBytes += RowWriter.MAX_FIELD_OVERHEAD_BYTES + idempotencyKey.length;
+        keyBytes +=
+                CodedOutputStream.computeByteArraySize(PositionIndexPage.IDEMPOTENCY_KEYS_FIELD_NUMBER, idempotencyKey);
     }
 
     public int getEntryCount() {
@@ -35,26 +36,29 @@ public final class IndexPage {
         return positions.getLong(positions.size() - 1);
     }
 
-    public int getMaxEncodedBytes() {
-        return RowWriter.MAX_FIELD_OVERHEAD_BYTES + positionBytes + keyBytes;
+    public int getEncodedBytes() {
+        return keys.isEmpty()
+                ? 0
+                : CodedOutputStream.computeUInt32Size(PositionIndexPage.POSITIONS_FIELD_NUMBER, positionBytes)
+                        + positionBytes
+                        + keyBytes;
     }
 
-    public byte[] encodePage() {
-        RowWriter writer = new RowWriter(getMaxEncodedBytes());
+    @Override
+    public void writeRow(RowWriter writer) {
         if (!keys.isEmpty()) {
             writer.beginNestedField(PositionIndexPage.POSITIONS_FIELD_NUMBER, positionBytes);
         }
         for (int index = 0; index < keys.size(); index++) {
-            writer.writePackedVarint(positions.getLong(index));
+            writer.writeRawVarint(positions.getLong(index));
         }
         for (byte[] key : keys) {
             writer.writeBytes(PositionIndexPage.IDEMPOTENCY_KEYS_FIELD_NUMBER, key);
         }
-        return writer.toByteArray();
     }
 
     public PositionIndexPage toMessage() {
-        return Protos.parse(PositionIndexPage.parser(), encodePage());
+        return Protos.parse(PositionIndexPage.parser(), encodeRow());
     }
 
     public void clear() {

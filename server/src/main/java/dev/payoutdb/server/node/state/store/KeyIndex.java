@@ -19,11 +19,14 @@ public final class KeyIndex implements WriteBackTable {
     private static final int LOAD_PAGE_ROWS = 10_000;
     private static final int ENTRY_BYTES = 80;
 
+    /** A smaller table would shrink and grow again with every batch. */
+    private static final int MIN_NEW_KEY_CAPACITY = 1_024;
+
     private final PositionTable<String> table;
     private final NavigableMap<Long, Integer> rowCountByRange = new TreeMap<>();
 
     /** Insertions that the table lacks. Most are deleted again before a scan or a write needs them in order. */
-    private Long2ObjectMap<String> newKeys = new Long2ObjectOpenHashMap<>();
+    private Long2ObjectMap<String> newKeys = new Long2ObjectOpenHashMap<>(MIN_NEW_KEY_CAPACITY);
 
     public KeyIndex(PositionTable<String> table) {
         this.table = table;
@@ -55,7 +58,7 @@ public final class KeyIndex implements WriteBackTable {
                 table.insert(position, newKeys.get(position));
                 addToCount(position, 1);
             });
-            newKeys = new Long2ObjectOpenHashMap<>();
+            newKeys = new Long2ObjectOpenHashMap<>(MIN_NEW_KEY_CAPACITY);
         }
     }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackedRows {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int REMOVED_VALUE_LENGTH = -1;
     private static final int PAGE_BITS = 16;
@@ -51,29 +52,31 @@ final class PackedRows {
 
     private int indexedCount;
 
-    byte @Nullable [] get(String key) {
-        int address = findAddress(key);
+    /** {@code key} is in UTF-8, and {@code hash} is its {@link #computeHash}. */
+    byte @Nullable [] get(byte[] key, int hash) {
+        int address = findAddress(key, hash);
         return address < 0 ? null : copyValue(address);
     }
 
-    boolean contains(String key) {
-        return findAddress(key) >= 0;
+    boolean contains(byte[] key, int hash) {
+        return findAddress(key, hash) >= 0;
     }
 
-    /** Adds or replaces a row, or removes it if {@code value} is null. Only {@link #clear} frees its old space. */
-    void put(String key, byte @Nullable [] value) {
-        byte[] keyBytes = key.getBytes(UTF_8);
-        int entryBytes = HEADER_BYTES + keyBytes.length + (value == null ? 0 : value.length);
+    /** Adds or replaces a row, which is the first {@code valueLength} bytes of {@code value}. Only {@link #clear} frees its old space. */
+    void put(byte[] key, byte[] value, int valueLength) {
+        int entryBytes = HEADER_BYTES + key.length + Math.max(0, valueLength);
         byte[] page = selectPage(entryBytes);
-        INTS.set(page, pageOffset, keyBytes.length);
-        INTS.set(page, pageOffset + Integer.BYTES, value == null ? REMOVED_VALUE_LENGTH : value.length);
-        System.arraycopy(keyBytes, 0, page, pageOffset + HEADER_BYTES, keyBytes.length);
-        if (value != null) {
-            System.arraycopy(value, 0, page, pageOffset + HEADER_BYTES + keyBytes.length, value.length);
-        }
+        INTS.set(page, pageOffset, key.length);
+        INTS.set(page, pageOffset + Integer.BYTES, valueLength);
+        System.arraycopy(key, 0, page, pageOffset + HEADER_BYTES, key.length);
+        System.arraycopy(value, 0, page, pageOffset + HEADER_BYTES + key.length, Math.max(0, valueLength));
         int address = Math.multiplyExact(usedPageCount - 1, PAGE_BYTES) + pageOffset;
         entries.add((long) computeHash(key) << Integer.SIZE | (address + 1));
         pageOffset += entryBytes;
+    }
+
+    void remove(byte[] key) {
+        put(key, key, REMOVED_VALUE_LENGTH);
     }
 
     /** Returns the page that has room for {@code entryBytes} at {@link #pageOffset}. A larger entry gets a page of its own. */
@@ -172,15 +175,15 @@ final class PackedRows {
     }
 
     /** Returns the address of the row of {@code key}, or -1. */
-    private int findAddress(String key) {
+    private int findAddress(byte[] key, int hash) {
         if (entries.isEmpty()) {
             return -1;
         }
         updateIndex();
-        int hash = computeHash(key);
         for (int index = hash & (slots.length - 1); slots[index] != 0; index = (index + 1) & (slots.length - 1)) {
             int address = getAddress(slots[index]);
-            if (getHash(slots[index]) == hash && decodeKey(address).equals(key)) {
+            if (getHash(slots[index]) == hash
+                    && Arrays.equals(getPage(address), getKeyStart(address), getKeyEnd(address), key, 0, key.length)) {
                 return isRemoved(address) ? -1 : address;
             }
         }
@@ -246,12 +249,21 @@ final class PackedRows {
         return getKeyStart(address) + readHeader(address, 0);
     }
 
-    private static int computeHash(String key) {
-        long hash = HASH_SEED;
-        for (int index = 0; index < key.length(); index++) {
-            hash = (Long.rotateLeft(hash, 23) ^ key.charAt(index)) * HASH_MULTIPLIER;
+    static int computeHash(byte[] key) {
+        long hash = HASH_SEED + key.length;
+        int index = 0;
+        for (; index + Long.BYTES <= key.length; index += Long.BYTES) {
+            hash = mixWord(hash, (long) LONGS.get(key, index));
         }
-        return (int) (hash >>> Integer.SIZE);
+        long tail = 0;
+        for (; index < key.length; index++) {
+            tail = tail << Byte.SIZE | Byte.toUnsignedInt(key[index]);
+        }
+        return (int) mixWord(hash, tail);
+    }
+
+    private static long mixWord(long hash, long word) {
+        return Math.multiplyHigh(hash ^ word, HASH_MULTIPLIER) ^ ((hash ^ word) * HASH_MULTIPLIER);
     }
 
     private static int getHash(long entry) {

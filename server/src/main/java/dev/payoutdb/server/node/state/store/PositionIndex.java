@@ -19,13 +19,14 @@ public final class PositionIndex implements WriteBackTable {
     /** Encoded at once, so that the keys do not outlive their records. */
     private final PositionTable<byte[]> pages;
 
+    private final RowWriter writer = new RowWriter();
     private final IndexPage openPage = new IndexPage(PositionIndexPage.getDefaultInstance());
 
     public PositionIndex(KeyValueStore store, char prefix) {
         pages = new PositionTable<>(store, prefix, Function.identity(), Function.identity());
     }
 
-    /** @param idempotencyKey in UTF-8 */
+    /** Adds the next entry. {@code idempotencyKey} is in UTF-8. */
     public void append(long position, byte[] idempotencyKey) {
         openPage.addEntry(position, idempotencyKey);
         if (openPage.getEntryCount() == PAGE_ENTRY_COUNT) {
@@ -53,7 +54,7 @@ public final class PositionIndex implements WriteBackTable {
 
     private void closePage() {
         if (openPage.getEntryCount() > 0) {
-            pages.put(openPage.getLastPosition(), openPage.encodePage());
+            pages.put(openPage.getLastPosition(), openPage.encodeRow(writer));
             openPage.clear();
         }
     }

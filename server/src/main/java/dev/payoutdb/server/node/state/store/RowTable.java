@@ -108,6 +108,7 @@ public final class RowTable<M, I> implements WriteBackTable {
     private final KeyValueStore store;
     private final char prefix;
     private final Codec<M, I> codec;
+    private final RowWriter writer = new RowWriter();
 
     /** Has only keys that neither generation has, so that the store's row is current. A change removes its key. */
     private final Map<String, Slot<I>> readAhead = new HashMap<>();
@@ -141,24 +142,25 @@ public final class RowTable<M, I> implements WriteBackTable {
     /** Returns a row that has no mutable form. */
     @Nullable
     public I findClean(String key) {
-        Slot<I> slot = readAhead.get(key);
+        Slot<I> slot = readAhead.isEmpty() ? null : readAhead.get(key);
         if (slot != null && slot.isLoaded) {
             storeReadCount++;
             return slot.row;
         }
-        I row = decodeRow(packed.get(key));
-        if (row == null) {
+        byte[] keyBytes = StateLayout.encodeString(key);
+        int hash = PackedRows.computeHash(keyBytes);
+        I row = decodeRow(packed.get(keyBytes, hash));
+        if (row == null && !frozen.isEmpty()) {
             row = frozen.get(key);
         }
         if (row == null) {
-            row = decodeRow(frozenPacked.get(key));
+            row = decodeRow(frozenPacked.get(keyBytes, hash));
         }
         if (row != null) {
             return row;
         }
-
         storeReadCount++;
-        return decodeRow(store.get(encodeKey(key)));
+        return decodeRow(store.get(prependPrefix(prefix, keyBytes)));
     }
 
     /** Returns how many lookups the store has answered, with or without a read-ahead. */
@@ -194,22 +196,33 @@ public final class RowTable<M, I> implements WriteBackTable {
         M row = dirty.remove(key);
         if (row != null) {
             dirtyBytes -= codec.weigher().applyAsInt(row);
-            packRow(key, codec.freezer().apply(row));
+            packRow(key, row);
+        }
+    }
+
+    private void packRow(String key, M row) {
+        if (row instanceof RowWriter.Encodable encodable) {
+            writer.clear();
+            encodable.writeRow(writer);
+            putPacked(key, writer.getBuffer(), writer.getLength());
+        } else {
+            byte[] encoded = codec.encoder().apply(codec.freezer().apply(row));
+            putPacked(key, encoded, encoded.length);
         }
     }
 
     /** Adds a row that has no mutable form, and is unlikely to change. */
     public void addPacked(String key, I row) {
         removeReadAhead(key);
-        packRow(key, row);
+        byte[] encoded = codec.encoder().apply(row);
+        putPacked(key, encoded, encoded.length);
     }
 
-    private void packRow(String key, I row) {
-        byte[] encoded = codec.encoder().apply(row);
-        packed.put(key, encoded);
+    private void putPacked(String key, byte[] encoded, int byteCount) {
+        packed.put(StateLayout.encodeString(key), encoded, byteCount);
         // A write copies its rows twice outside the heap. Packed rows fit a generation most densely, so they weigh
         // more.
-        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + (key.length() + encoded.length) * 7L / 4;
+        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + (key.length() + byteCount) * 7L / 4;
     }
 
     private void removeReadAhead(String key) {
@@ -224,7 +237,12 @@ public final class RowTable<M, I> implements WriteBackTable {
     }
 
     private boolean isInMemory(String key) {
-        return dirty.containsKey(key) || packed.contains(key) || frozen.containsKey(key) || frozenPacked.contains(key);
+        byte[] keyBytes = StateLayout.encodeString(key);
+        int hash = PackedRows.computeHash(keyBytes);
+        return dirty.containsKey(key)
+                || packed.contains(keyBytes, hash)
+                || frozen.containsKey(key)
+                || frozenPacked.contains(keyBytes, hash);
     }
 
     /** Prepares a read of those of {@code keys} that are not in memory, or of none if a sample has no such key. */
@@ -289,10 +307,16 @@ public final class RowTable<M, I> implements WriteBackTable {
 
     @Override
     public Iterable<Mutation> freezeGeneration() {
-        Map<String, I> generation = HashMap.newHashMap(dirty.size());
-        dirty.forEach((key, row) -> generation.put(key, codec.freezer().apply(row)));
+        Map<String, I> generation = new HashMap<>();
+        dirty.forEach((key, row) -> {
+            if (row instanceof RowWriter.Encodable) {
+                packRow(key, row);
+            } else {
+                generation.put(key, codec.freezer().apply(row));
+                packed.remove(StateLayout.encodeString(key));
+            }
+        });
         PackedRows packedGeneration = packed;
-        dirty.keySet().forEach(key -> packedGeneration.put(key, null));
         dirty = new HashMap<>();
         packed = frozenPacked;
         packed.clear();
@@ -323,6 +347,13 @@ public final class RowTable<M, I> implements WriteBackTable {
     }
 
     public static byte[] encodeKey(char prefix, String key) {
-        return (prefix + key).getBytes(StandardCharsets.UTF_8);
+        return prependPrefix(prefix, StateLayout.encodeString(key));
+    }
+
+    private static byte[] prependPrefix(char prefix, byte[] key) {
+        byte[] prefixed = new byte[1 + key.length];
+        prefixed[0] = (byte) prefix;
+        System.arraycopy(key, 0, prefixed, 1, key.length);
+        return prefixed;
     }
 }

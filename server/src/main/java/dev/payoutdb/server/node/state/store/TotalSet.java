@@ -44,15 +44,13 @@ public final class TotalSet {
             .thenComparing(group -> group.state)
             .thenComparing(group -> group.gapStatus);
 
-    /** Bounds an encoded {@link Total} with its tag and its length, other than its currency's characters. */
-    private static final int MAX_SCALAR_BYTES = 48;
-
-    private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
-
     private @Nullable Group first;
 
+    public TotalSet() {}
+
     public TotalSet(List<Total> totals) {
-        for (Total total : totals) {
+        for (int index = 0; index < totals.size(); index++) {
+            Total total = totals.get(index);
             Group group = getGroup(total.getCurrency(), total.getState(), total.getGapStatus());
             group.count = total.getCount();
             group.amountLow = total.getAmountLow();
@@ -131,17 +129,11 @@ public final class TotalSet {
         return groups;
     }
 
-    public int getMaxEncodedBytes() {
-        int byteCount = 0;
-        for (Group group = first; group != null; group = group.next) {
-            byteCount += MAX_SCALAR_BYTES + MAX_UTF8_BYTES_PER_CHAR * group.currency.length();
-        }
-        return byteCount;
-    }
-
     /** Writes {@link #toTotals} as the repeated field {@code fieldNumber}, without building the messages. */
     public void writeTotals(int fieldNumber, RowWriter writer) {
-        for (Group group : listGroups()) {
+        List<Group> groups = listGroups();
+        for (int index = 0; index < groups.size(); index++) {
+            Group group = groups.get(index);
             byte[] currency = group.currency.getBytes(StandardCharsets.UTF_8);
             writer.beginNestedField(
                     fieldNumber,

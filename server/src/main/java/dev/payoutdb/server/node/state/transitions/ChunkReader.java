@@ -20,6 +20,7 @@ final class ChunkReader {
     private final LogChunk chunk;
     private final CodedInputStream records;
     private final CodedInputStream bodies;
+    private final EvidenceReader evidenceReader;
     private int recordStart;
     private int recordEnd;
 
@@ -28,8 +29,9 @@ final class ChunkReader {
         void acceptClaim(String idempotencyKey, String accountId, RecordStamp stamp);
     }
 
-    ChunkReader(LogChunk chunk) {
+    ChunkReader(LogChunk chunk, EvidenceReader evidenceReader) {
         this.chunk = chunk;
+        this.evidenceReader = evidenceReader;
         records = chunk.getEvidence().newCodedInput();
         records.enableAliasing(true);
         bodies = chunk.getBodies().newCodedInput();
@@ -73,7 +75,7 @@ final class ChunkReader {
     PayoutRow readPayout() throws IOException {
         int outerLimit = records.pushLimit(records.readRawVarint32());
         ByteString evidenceBytes = chunk.getEvidence().substring(records.getTotalBytesRead(), recordEnd);
-        PayoutEvidence evidence = PayoutEvidence.parser().parsePartialFrom(records);
+        PayoutEvidence evidence = evidenceReader.readEvidence(records, evidenceBytes);
         records.popLimit(outerLimit);
         return PayoutRow.createQueued(evidence, evidenceBytes, readBody());
     }

@@ -46,6 +46,7 @@ public final class RecordApplier {
     private final SalvageTransitions salvage;
     private final UnexplainedReceiptTransitions unexplained;
     private final LegacyRecordApplier legacy;
+    private final EvidenceReader evidenceReader = new EvidenceReader();
 
     public RecordApplier(ShardState state) {
         this.state = state;
@@ -90,7 +91,7 @@ public final class RecordApplier {
 
     /** An epoch start selects the rules for itself and its epoch. The version never decreases. */
     private boolean applyRecords(LogChunk chunk) throws IOException {
-        ChunkReader reader = new ChunkReader(chunk);
+        ChunkReader reader = new ChunkReader(chunk, evidenceReader);
         int rulesVersion = rows.getHeader().getRulesVersion();
         for (long position = chunk.getFirstPosition(); reader.hasRecord(); position++) {
             RecordStamp stamp = new RecordStamp(chunk.getEpoch(), position, chunk.getTimestampMs());
