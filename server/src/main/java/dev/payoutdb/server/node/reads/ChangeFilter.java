@@ -35,7 +35,7 @@ final class ChangeFilter {
     private final StateView state;
     private final ProvenTime coveredTime;
     /** For each hash, a position at or after its last change. An absent hash has 0. */
-    private final Int2LongOpenHashMap positionsByHash = new Int2LongOpenHashMap();
+    private Int2LongOpenHashMap positionsByHash = new Int2LongOpenHashMap();
 
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
     private Epoch epoch = NO_EPOCH;
@@ -49,7 +49,7 @@ final class ChangeFilter {
     /** Returns the record after which the filter needs the changes, or null if it can use none. */
     @Nullable
     LogPoint findResumePoint() {
-        discardApplied();
+        discardApplied(MAX_HASH_COUNT);
         return state.permits(ShardOperation.READ_ROWS) && positionsByHash.size() < MAX_HASH_COUNT
                 ? epoch.createPoint(getKnownPosition())
                 : null;
@@ -61,7 +61,7 @@ final class ChangeFilter {
 
     /** Adds the page of a reply to the probe of {@code probeTimestamp}. Returns whether a further page is needed. */
     boolean addPage(ChangePage page, LogPoint committed, long probeTimestamp) {
-        discardApplied();
+        discardApplied(0);
         if (!Epoch.of(committed).equals(epoch) || page.getAfterPosition() > getKnownPosition()) {
             return false;
         }
@@ -91,14 +91,28 @@ final class ChangeFilter {
         }
     }
 
-    /** Forgets the changes that the state has applied. */
-    void discardApplied() {
+    /**
+     * Follows the applied state in constant time. An applied change is harmless, so single ones are forgotten only when a page
+     * arrives or the filter is full, and not while the gap of a dead primary is applied.
+     */
+    void synchronize() {
         LogPoint applied = state.getApplied();
         if (!Epoch.of(applied).equals(epoch)) {
             clear();
             epoch = Epoch.of(applied);
         }
-        while (!pages.isEmpty() && pages.getFirst().endPosition() <= applied.getPosition()) {
+        if (!pages.isEmpty() && coveredPosition <= applied.getPosition()) {
+            clearHashes();
+        }
+    }
+
+    /** Forgets the changes that the state has applied, while the filter has at least {@code minHashCount} hashes. */
+    private void discardApplied(int minHashCount) {
+        synchronize();
+        long appliedPosition = state.getApplied().getPosition();
+        while (!pages.isEmpty()
+                && pages.getFirst().endPosition() <= appliedPosition
+                && positionsByHash.size() >= minHashCount) {
             ImmutableIntArray.Builder changedAgain = ImmutableIntArray.builder();
             pages.removeFirst().hashes().forEach(hash -> {
                 if (isApplied(hash)) {
@@ -117,11 +131,14 @@ final class ChangeFilter {
 
     void clear() {
         coveredTime.clear();
-        positionsByHash.clear();
-        positionsByHash.trim();
-        pages.clear();
+        clearHashes();
         epoch = NO_EPOCH;
         coveredPosition = 0;
+    }
+
+    private void clearHashes() {
+        positionsByHash = new Int2LongOpenHashMap();
+        pages.clear();
     }
 
     /** Returns whether the rows that {@code query} reads are the same at the covered position as in the state. */

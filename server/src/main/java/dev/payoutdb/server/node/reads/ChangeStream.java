@@ -61,7 +61,7 @@ final class ChangeStream {
 
     /** Opens or closes the log, and trims the filter. Called between records, after any change of role or state. */
     void synchronize() {
-        filter.discardApplied();
+        filter.synchronize();
         if (!host.isPrimary() || !state.permits(ShardOperation.READ_ROWS) || !isEnabled()) {
             log = null;
         } else if (log == null || log.getEpoch() != state.getApplied().getEpoch()) {

@@ -42,17 +42,16 @@ public final class ReadAhead {
         return rows::release;
     }
 
-    /** Reads the payouts of {@code payoutKeys}, their accounts and those of {@code accountIds}. */
-    public void readForUpdate(
-            EventLoop loop, StateTables tables, List<String> payoutKeys, List<String> accountIds, Runnable onLoaded) {
+    /** Reads the payouts of {@code payoutKeys} and their accounts. */
+    public void readForUpdate(EventLoop loop, StateTables tables, List<String> payoutKeys, Runnable onLoaded) {
         start(loop, tables.payouts, payoutKeys, payouts -> {
             if (released) {
                 return;
             }
-            List<String> allAccountIds = new ArrayList<>(accountIds);
+            List<String> accountIds = new ArrayList<>();
             payouts.forEach(payout ->
-                    allAccountIds.add(PayoutRow.decodeRow(payout).getEvidence().getAccountId()));
-            start(loop, tables.accounts, allAccountIds, _ -> onLoaded.run());
+                    accountIds.add(PayoutRow.decodeRow(payout).getEvidence().getAccountId()));
+            start(loop, tables.accounts, accountIds, _ -> onLoaded.run());
         });
     }
 

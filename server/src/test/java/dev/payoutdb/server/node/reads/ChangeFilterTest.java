@@ -57,7 +57,7 @@ class ChangeFilterTest {
         addPage(4, hashes);
         addPage(6, List.of());
         for (appliedPosition = 1; appliedPosition <= 6; appliedPosition++) {
-            filter.discardApplied();
+            filter.synchronize();
             assertThat(filter.isUnchanged(QUERY))
                     .as("appliedPosition=%d", appliedPosition)
                     .isEqualTo(appliedPosition >= 4);

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.RecordList;
 import dev.payoutdb.core.proto.Resolution;
+import dev.payoutdb.server.node.state.transitions.ParsedChunk;
 import dev.payoutdb.server.node.state.transitions.RecordApplier;
 
 final class TestRecords {
@@ -47,7 +48,7 @@ final class TestRecords {
         RecordApplier applier = new RecordApplier(state);
         boolean isApplied;
         do {
-            isApplied = applier.applyChunk(chunk);
+            isApplied = applier.applyChunk(new ParsedChunk.Reader().readChunk(chunk));
         } while (!isApplied);
     }
 

@@ -7,17 +7,16 @@ import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.transitions.ParsedChunk;
 import dev.payoutdb.server.node.state.transitions.RecordApplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
- * Applies consecutive chunks to a state, one slice at a time. During a backlog, other threads read the rows of the next slices
- * from the store. The loop parses each chunk itself, because messages that another core built cost it more in cache misses.
+ * Applies consecutive chunks to a state, one slice at a time. During a backlog, other threads parse the next slices,
+ * and read their rows from the store.
  */
 final class ApplyPipeline {
     private static final int SLICES_PER_PAGE = 8;
@@ -39,19 +38,16 @@ final class ApplyPipeline {
     }
 
     private static final class Slice {
-        final Deque<LogChunk> chunks;
+        final Deque<ParsedChunk> chunks = new ArrayDeque<>();
         final ReadAhead rows = new ReadAhead();
         boolean isReady;
-
-        Slice(List<LogChunk> chunks) {
-            this.chunks = new ArrayDeque<>(chunks);
-        }
     }
 
     private final EventLoop loop;
     private final int sliceBytes;
     private final ShardState state;
     private final RecordApplier applier;
+    private final ParsedChunk.Reader reader = new ParsedChunk.Reader();
     private final Source source;
     private final Runnable onSliceReady;
     private final Deque<Slice> slices = new ArrayDeque<>();
@@ -80,7 +76,8 @@ final class ApplyPipeline {
     /** Applies the next slice, or a part of it. The source must have unapplied chunks, and {@link #isWaiting} be false. */
     void applySlice() {
         if (slices.isEmpty()) {
-            Slice first = new Slice(readChunks());
+            Slice first = new Slice();
+            readChunks().forEach(chunk -> first.chunks.add(reader.readChunk(chunk)));
             first.isReady = true;
             slices.add(first);
         }
@@ -96,7 +93,7 @@ final class ApplyPipeline {
         }
     }
 
-    private void applyChunks(Deque<LogChunk> chunks) {
+    private void applyChunks(Deque<ParsedChunk> chunks) {
         long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_SLICE_DIRTY_BYTES;
         while (!chunks.isEmpty()
                 && state.tables.getDirtyBytes() < dirtyBytesLimit
@@ -124,24 +121,21 @@ final class ApplyPipeline {
     }
 
     private Slice prepareSlice(List<LogChunk> chunks) {
-        Slice slice = new Slice(chunks);
+        Slice slice = new Slice();
         List<String> payoutKeys = new ArrayList<>();
-        List<String> accountIds = new ArrayList<>();
         boolean readsPayouts = payoutReadAheadSliceCount > 0;
         payoutReadAheadSliceCount = Math.max(0, payoutReadAheadSliceCount - 1);
+        ParsedChunk.Reader sliceReader = new ParsedChunk.Reader(state.tables.accounts.createPrefetcher());
         loop.executeBlocking(
                 () -> {
-                    Set<String> createdKeys = new HashSet<>();
-                    chunks.forEach(chunk -> RowKeys.collectRowKeys(chunk, createdKeys, payoutKeys, accountIds));
+                    chunks.forEach(chunk -> slice.chunks.add(sliceReader.readChunk(chunk)));
+                    if (readsPayouts) {
+                        payoutKeys.addAll(RowKeys.listPayoutKeys(slice.chunks));
+                    }
                 },
                 () -> {
                     if (!closed) {
-                        slice.rows.readForUpdate(
-                                loop,
-                                state.tables,
-                                readsPayouts ? payoutKeys : List.of(),
-                                accountIds,
-                                () -> markReady(slice));
+                        slice.rows.readForUpdate(loop, state.tables, payoutKeys, () -> markReady(slice));
                     }
                 });
         return slice;

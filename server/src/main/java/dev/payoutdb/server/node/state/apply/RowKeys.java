@@ -1,9 +1,10 @@
 package dev.payoutdb.server.node.state.apply;
 
-import dev.payoutdb.core.Protos;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
-import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.server.node.state.transitions.ParsedChunk;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,36 +13,38 @@ import java.util.function.Consumer;
 final class RowKeys {
     private RowKeys() {}
 
-    /** Adds the payouts and accounts that applying the chunk reads, apart from those of rare records. */
-    static void collectRowKeys(
-            LogChunk chunk, Set<String> createdKeys, List<String> payoutKeys, List<String> accountIds) {
-        Consumer<String> addPayoutKey = key -> {
-            if (!createdKeys.contains(key)) {
-                payoutKeys.add(key);
-            }
-        };
-        for (LogRecord record :
-                Protos.parse(RecordList.parser(), chunk.getEvidence()).getRecordsList()) {
-            switch (record.getKindCase()) {
-                case PAYOUT -> {
-                    createdKeys.add(record.getPayout().getIdempotencyKey());
-                    accountIds.add(record.getPayout().getAccountId());
+    /** Returns the payouts that applying {@code chunks} reads and does not create, apart from those of rare records. */
+    static List<String> listPayoutKeys(Collection<ParsedChunk> chunks) {
+        Set<String> createdKeys = new HashSet<>();
+        List<String> payoutKeys = new ArrayList<>();
+        for (ParsedChunk chunk : chunks) {
+            for (ParsedChunk.Entry entry : chunk.entries()) {
+                switch (entry) {
+                    case ParsedChunk.Claim _ -> {}
+                    case ParsedChunk.Payout payout ->
+                        createdKeys.add(payout.row().getEvidence().getIdempotencyKey());
+                    case ParsedChunk.Other other -> addNamedKeys(other.record(), payoutKeys::add);
                 }
-                case BATCH -> record.getBatch().getIdempotencyKeysList().forEach(addPayoutKey);
-                case OUTCOME ->
-                    record.getOutcome()
-                            .getReceiptsList()
-                            .forEach(receipt -> addPayoutKey.accept(receipt.getIdempotencyKey()));
-                case RECOVERED_BODY ->
-                    addPayoutKey.accept(record.getRecoveredBody().getIdempotencyKey());
-                case PAY_RUN_SWEEP ->
-                    record.getPayRunSweep().getIdempotencyKeysList().forEach(addPayoutKey);
-                case PAY_RUN_ADOPTION ->
-                    record.getPayRunAdoption().getIdempotencyKeysList().forEach(addPayoutKey);
-                case PAYOUT_RETURN ->
-                    addPayoutKey.accept(record.getPayoutReturn().getIdempotencyKey());
-                default -> {}
             }
+        }
+        payoutKeys.removeIf(createdKeys::contains);
+        return payoutKeys;
+    }
+
+    private static void addNamedKeys(LogRecord record, Consumer<String> addPayoutKey) {
+        switch (record.getKindCase()) {
+            case BATCH -> record.getBatch().getIdempotencyKeysList().forEach(addPayoutKey);
+            case OUTCOME ->
+                record.getOutcome()
+                        .getReceiptsList()
+                        .forEach(receipt -> addPayoutKey.accept(receipt.getIdempotencyKey()));
+            case RECOVERED_BODY -> addPayoutKey.accept(record.getRecoveredBody().getIdempotencyKey());
+            case PAY_RUN_SWEEP ->
+                record.getPayRunSweep().getIdempotencyKeysList().forEach(addPayoutKey);
+            case PAY_RUN_ADOPTION ->
+                record.getPayRunAdoption().getIdempotencyKeysList().forEach(addPayoutKey);
+            case PAYOUT_RETURN -> addPayoutKey.accept(record.getPayoutReturn().getIdempotencyKey());
+            default -> {}
         }
     }
 }

@@ -67,6 +67,9 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         row.body = body;
         row.state = PayoutLifecycle.QUEUED.getState();
         row.lifecycle = PayoutLifecycle.QUEUED;
+        // The thread that parses the record also derives these, which may spare the event loop the work.
+        row.keyBytes = StateLayout.encodeString(evidence.getIdempotencyKey());
+        row.summary = PayoutSummary.create(row, PayoutLifecycle.QUEUED);
         return row;
     }
 

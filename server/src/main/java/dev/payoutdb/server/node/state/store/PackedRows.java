@@ -58,6 +58,10 @@ final class PackedRows {
         return address < 0 ? null : copyValue(address);
     }
 
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
     boolean contains(byte[] key, int hash) {
         return findAddress(key, hash) >= 0;
     }

@@ -47,6 +47,21 @@ public final class RowTable<M, I> implements WriteBackTable {
         }
     }
 
+    /** The store's row of a key, which is current unless a generation in memory has that key, or one has left memory since. */
+    public static final class Prefetched<M> {
+        private final long discardCount;
+        private final byte[] key;
+        private final int hash;
+        private final @Nullable M row;
+
+        private Prefetched(long discardCount, byte[] key, @Nullable M row) {
+            this.discardCount = discardCount;
+            this.key = key;
+            this.row = row;
+            hash = PackedRows.computeHash(key);
+        }
+    }
+
     /** A row that is being read ahead. {@code row} stays null if the store has none. */
     private static final class Slot<I> {
         boolean isLoaded;
@@ -122,6 +137,9 @@ public final class RowTable<M, I> implements WriteBackTable {
     private long dirtyBytes;
     private long storeReadCount;
 
+    /** How many generations have left memory. */
+    private long discardCount;
+
     public RowTable(KeyValueStore store, char prefix, Codec<M, I> codec) {
         this.store = store;
         this.prefix = prefix;
@@ -148,19 +166,53 @@ public final class RowTable<M, I> implements WriteBackTable {
             return slot.row;
         }
         byte[] keyBytes = StateLayout.encodeString(key);
-        int hash = PackedRows.computeHash(keyBytes);
-        I row = decodeRow(packed.get(keyBytes, hash));
-        if (row == null && !frozen.isEmpty()) {
-            row = frozen.get(key);
-        }
-        if (row == null) {
-            row = decodeRow(frozenPacked.get(keyBytes, hash));
-        }
+        I row = findInGenerations(key, keyBytes, PackedRows.computeHash(keyBytes));
         if (row != null) {
             return row;
         }
         storeReadCount++;
         return decodeRow(store.get(prependPrefix(prefix, keyBytes)));
+    }
+
+    private @Nullable I findInGenerations(String key, byte[] keyBytes, int hash) {
+        I row = decodeRow(packed.get(keyBytes, hash));
+        if (row == null && !frozen.isEmpty()) {
+            row = frozen.get(key);
+        }
+        return row != null ? row : decodeRow(frozenPacked.get(keyBytes, hash));
+    }
+
+    /** Returns a function that reads a row from the store on any thread, or returns null if it meets damage. */
+    public Function<String, @Nullable Prefetched<M>> createPrefetcher() {
+        long startDiscardCount = discardCount;
+        return key -> {
+            byte[] keyBytes = StateLayout.encodeString(key);
+            try {
+                I row = decodeRow(store.get(prependPrefix(prefix, keyBytes)));
+                return new Prefetched<>(
+                        startDiscardCount,
+                        keyBytes,
+                        row == null ? null : codec.thawer().apply(row));
+            } catch (DamagedStoreException _) {
+                // The event loop meets the damage if it needs that row.
+                return null;
+            }
+        };
+    }
+
+    /** As {@link #findForUpdate(String)}. It uses {@code prefetched} if the row cannot have changed since it was read. */
+    @Nullable
+    public M findForUpdate(String key, @Nullable Prefetched<M> prefetched) {
+        if (prefetched == null || prefetched.discardCount != discardCount) {
+            return findForUpdate(key);
+        }
+        M row = dirty.get(key);
+        if (row != null) {
+            return row;
+        }
+        I newer = findInGenerations(key, prefetched.key, prefetched.hash);
+        row = newer == null ? prefetched.row : codec.thawer().apply(newer);
+        return row == null ? null : add(key, row);
     }
 
     /** Returns how many lookups the store has answered, with or without a read-ahead. */
@@ -318,8 +370,8 @@ public final class RowTable<M, I> implements WriteBackTable {
         });
         PackedRows packedGeneration = packed;
         dirty = new HashMap<>();
+        dropFrozenGeneration();
         packed = frozenPacked;
-        packed.clear();
         frozen = generation;
         frozenPacked = packedGeneration;
         dirtyBytes = 0;
@@ -338,8 +390,11 @@ public final class RowTable<M, I> implements WriteBackTable {
 
     @Override
     public void dropFrozenGeneration() {
-        frozen = new HashMap<>();
-        frozenPacked = new PackedRows();
+        if (!frozen.isEmpty() || !frozenPacked.isEmpty()) {
+            discardCount++;
+            frozen = new HashMap<>();
+            frozenPacked.clear();
+        }
     }
 
     private byte[] encodeKey(String key) {

@@ -26,10 +26,10 @@ import dev.payoutdb.server.node.state.legacy.LegacyRecordApplier;
 import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.rows.TableRows;
+import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.function.Supplier;
+import dev.payoutdb.server.node.state.store.RowTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed chunks to the state. The result depends on the evidence alone, apart from the bytes of bodies, so
@@ -46,7 +46,6 @@ public final class RecordApplier {
     private final SalvageTransitions salvage;
     private final UnexplainedReceiptTransitions unexplained;
     private final LegacyRecordApplier legacy;
-    private final EvidenceReader evidenceReader = new EvidenceReader();
 
     public RecordApplier(ShardState state) {
         this.state = state;
@@ -63,7 +62,8 @@ public final class RecordApplier {
     }
 
     /** Applies a chunk. Returns false if it is an epoch start with work left, which must be applied again. */
-    public boolean applyChunk(LogChunk chunk) {
+    public boolean applyChunk(ParsedChunk parsed) {
+        LogChunk chunk = parsed.chunk();
         StateHeader.Builder header = rows.getHeader();
         checkState(
                 chunk.getFirstPosition() == header.getApplied().getPosition() + 1,
@@ -74,12 +74,12 @@ public final class RecordApplier {
         if (chunk.getBodiesMissing() && header.getFirstBodilessPosition() == 0) {
             header.setFirstBodilessPosition(chunk.getFirstPosition());
         }
-        try {
-            if (!applyRecords(chunk)) {
+        long position = chunk.getFirstPosition();
+        for (ParsedChunk.Entry entry : parsed.entries()) {
+            if (!applyEntry(
+                    entry, chunk.getEpochId(), new RecordStamp(chunk.getEpoch(), position++, chunk.getTimestampMs()))) {
                 return false;
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot parse the chunk at first_position=" + chunk.getFirstPosition(), e);
         }
         rows.finishChunk();
         if (header.hasRestoredFrom()) {
@@ -90,25 +90,25 @@ public final class RecordApplier {
     }
 
     /** An epoch start selects the rules for itself and its epoch. The version never decreases. */
-    private boolean applyRecords(LogChunk chunk) throws IOException {
-        ChunkReader reader = new ChunkReader(chunk, evidenceReader);
+    private boolean applyEntry(ParsedChunk.Entry entry, int epochId, RecordStamp stamp) {
         int rulesVersion = rows.getHeader().getRulesVersion();
-        for (long position = chunk.getFirstPosition(); reader.hasRecord(); position++) {
-            RecordStamp stamp = new RecordStamp(chunk.getEpoch(), position, chunk.getTimestampMs());
-            int kindNumber = reader.readKindNumber();
-            if (kindNumber == LogRecord.CLAIM_FIELD_NUMBER) {
-                reader.readClaim(stamp, rows::insertClaim);
-            } else if (kindNumber == LogRecord.PAYOUT_FIELD_NUMBER && !isLegacy(rulesVersion)) {
-                applyPayout(reader.readPayout(), stamp);
-            } else {
-                LogRecord record = reader.readRecord();
+        switch (entry) {
+            case ParsedChunk.Claim(String key, String accountId) -> rows.insertClaim(key, accountId, stamp);
+            case ParsedChunk.Payout payout
+            when isLegacy(rulesVersion) ->
+                legacy.applyRecord(
+                        LogRecord.newBuilder()
+                                .setPayout(payout.row().getEvidence())
+                                .build(),
+                        payout.row()::getBody,
+                        stamp);
+            case ParsedChunk.Payout payout -> applyPayout(payout.row(), payout.account(), stamp);
+            case ParsedChunk.Other(LogRecord record, ByteString body) -> {
                 int startVersion = record.getEpochStart().getRulesVersion();
                 ShardState.checkRulesVersion(startVersion);
-                if (!(isLegacy(Math.max(rulesVersion, startVersion))
-                        ? legacy.applyRecord(record, reader::readBody, stamp)
-                        : applyRecord(record, reader::readBody, chunk.getEpochId(), stamp))) {
-                    return false;
-                }
+                return isLegacy(Math.max(rulesVersion, startVersion))
+                        ? legacy.applyRecord(record, () -> body, stamp)
+                        : applyRecord(record, body, epochId, stamp);
             }
         }
         return true;
@@ -119,7 +119,7 @@ public final class RecordApplier {
     }
 
     /** Returns false if {@code record} is an epoch start with work left. */
-    private boolean applyRecord(LogRecord record, Supplier<ByteString> bodies, int epochId, RecordStamp stamp) {
+    private boolean applyRecord(LogRecord record, ByteString body, int epochId, RecordStamp stamp) {
         StateHeader.Builder header = rows.getHeader();
         switch (record.getKindCase()) {
             case CLAIM, PAYOUT ->
@@ -141,7 +141,7 @@ public final class RecordApplier {
                 }
                 applyQuarantine(record.getEpochStart(), stamp);
             }
-            case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), bodies.get(), stamp);
+            case RECOVERED_BODY -> ledgers.applyRecoveredBody(record.getRecoveredBody(), body, stamp);
             case LEDGER_UPDATE -> {
                 // Every epoch has such a record before its first batch.
                 repairLegacyRowsOnce(stamp);
@@ -178,7 +178,7 @@ public final class RecordApplier {
     }
 
     /** The primary appends a payout only for a key that has none, so that is not checked here. */
-    private void applyPayout(PayoutRow payout, RecordStamp stamp) {
+    private void applyPayout(PayoutRow payout, RowTable.@Nullable Prefetched<Account> account, RecordStamp stamp) {
         PayoutEvidence evidence = payout.getEvidence();
         if (!evidence.getReplaces().isEmpty()) {
             legacy.repairChain(evidence.getReplaces(), stamp);
@@ -195,7 +195,7 @@ public final class RecordApplier {
         if (evidence.getForcedLedgerEpoch() != 0) {
             payout.editFields(row -> ledgers.addForcedEntry(row, stamp));
         }
-        rows.insertPayout(payout, true, stamp);
+        rows.insertPayout(payout, account, true, stamp);
         recordReissue(evidence, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
         if (!evidence.getReplaces().isEmpty() && !lifecycle.chain().replacedBy().isEmpty()) {
