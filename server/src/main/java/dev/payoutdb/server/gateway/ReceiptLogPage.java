@@ -7,7 +7,9 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.ScanFingerprints;
 import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.protocol.ReceiptFingerprint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of the provider's log. It serves every scan whose cursor lies in it, and gives them all the same next one. It
@@ -25,6 +28,7 @@ final class ReceiptLogPage {
      * A receipt in {@link #encoded}, whose body is its last field.
      *
      * @param replacedClaimShard has the claim of the key in {@code replaces}, and is {@code claimShard} without one
+     * @param fingerprint null unless it covers the receipt
      */
     private record RoutedReceipt(
             int startOffset,
@@ -34,7 +38,8 @@ final class ReceiptLogPage {
             boolean isInvalid,
             int accountShard,
             int claimShard,
-            int replacedClaimShard) {}
+            int replacedClaimShard,
+            @Nullable ReceiptFingerprint fingerprint) {}
 
     private final byte[] encoded;
     private final ReceiptLogCursor start;
@@ -168,8 +173,12 @@ final class ReceiptLogPage {
         return Protos.parse(Receipt.parser(), Arrays.copyOfRange(encoded, routed.startOffset(), routed.endOffset()));
     }
 
-    /** Returns a serialized {@code ReceiptPage} with the receipts from {@code startIndex} on that concern {@code shard}. */
-    byte[] encodeReceipts(int startIndex, int shard, ReceiptRead read) {
+    /**
+     * Returns a serialized {@code ReceiptPage} with the receipts from {@code startIndex} on that concern {@code shard}. If {@code read}
+     * accepts it, the ordinary ones are added to {@code fingerprints} instead.
+     */
+    byte[] encodeReceipts(int startIndex, int shard, ReceiptRead read, ScanFingerprints.Builder fingerprints) {
+        boolean acceptsFingerprints = read.getScan().getAcceptsFingerprints();
         boolean includeClaimedKeys = read.getScan().getIncludeClaimedKeys();
         ByteArrayOutputStream page = new ByteArrayOutputStream();
         CodedOutputStream output = CodedOutputStream.newInstance(page);
@@ -180,6 +189,17 @@ final class ReceiptLogPage {
                         || routed.isInvalid()
                         || (includeClaimedKeys
                                 && (routed.claimShard() == shard || routed.replacedClaimShard() == shard))) {
+                    if (acceptsFingerprints && routed.fingerprint() != null) {
+                        if (routed.accountShard() == shard) {
+                            fingerprints
+                                    .addKeyHashes(routed.fingerprint().keyHash())
+                                    .addPayments(routed.fingerprint().payment());
+                        }
+                        if (includeClaimedKeys && routed.claimShard() == shard) {
+                            fingerprints.addClaims(routed.fingerprint().claim());
+                        }
+                        continue;
+                    }
                     int endOffset = read.getIncludeBodies() ? routed.endOffset() : routed.bodyOffset();
                     output.writeByteArray(
                             ReceiptPage.RECEIPTS_FIELD_NUMBER,
@@ -216,6 +236,9 @@ final class ReceiptLogPage {
                 !receipt.getInvalidReason().isEmpty(),
                 shardMap.getAccountShard(request.getAccountId()),
                 claimShard,
-                request.getReplaces().isEmpty() ? claimShard : shardMap.getClaimShard(request.getReplaces()));
+                request.getReplaces().isEmpty() ? claimShard : shardMap.getClaimShard(request.getReplaces()),
+                ReceiptFingerprint.coversReceipt(receipt, request)
+                        ? ReceiptFingerprint.create(receipt, request)
+                        : null);
     }
 }

@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.ScanFingerprints;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
@@ -248,7 +249,11 @@ final class ReceiptLogScanner {
         restartTimesMsByShard.put(waiting.shard(), nowMs);
         enqueue(
                 waiting.shard(),
-                waiting.read().toBuilder().clearCursor().build(),
+                // A repetition of the read would be rejected again.
+                waiting.read().toBuilder()
+                        .clearCursor()
+                        .setScan(waiting.read().getScan().toBuilder().clearAcceptsFingerprints())
+                        .build(),
                 nowMs,
                 page -> waiting.onPage()
                         .accept(page.toBuilder().setRestarted(true).build()));
@@ -294,6 +299,7 @@ final class ReceiptLogScanner {
         lastServedAtMs = environment.loop().monotonicMillis();
         ReceiptPage.Builder reply = ReceiptPage.newBuilder().setEchoesOrigins(provider.echoesOrigins());
         ByteArrayOutputStream receipts = new ByteArrayOutputStream();
+        ScanFingerprints.Builder fingerprints = ScanFingerprints.newBuilder();
         long maxBytes = environment.getSetting(Setting.PAGE_BYTES);
         ReceiptLogCursor cursor = waiting.cursor();
         Optional<ReceiptLogPage> nextPage = findPage(waiting, cursor);
@@ -303,14 +309,17 @@ final class ReceiptLogScanner {
         // The count ends the loop if a provider's cursors form a cycle.
         for (int count = 0; count < CACHED_PAGE_COUNT && nextPage.isPresent() && receipts.size() < maxBytes; count++) {
             ReceiptLogPage page = nextPage.orElseThrow();
-            receipts.writeBytes(
-                    page.encodeReceipts(page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read()));
+            receipts.writeBytes(page.encodeReceipts(
+                    page.findStartIndex(cursor).orElseThrow(), waiting.shard(), waiting.read(), fingerprints));
             cursor = page.getEnd();
             reply.setKeylessCount(page.getKeylessCount())
                     .setKeylessEndOffset(Math.max(reply.getKeylessEndOffset(), page.getKeylessEndOffset()));
             isLastPage = page.isLast();
             isEnd = isLastPage || hasEndReceipt(page, waiting);
             nextPage = isEnd ? Optional.empty() : findPage(waiting, cursor);
+        }
+        if (fingerprints.getPaymentsCount() > 0 || fingerprints.getClaimsCount() > 0) {
+            reply.setFingerprints(fingerprints);
         }
         if (isEnd) {
             long intervalMs = environment.getSetting(Setting.RECEIPT_LOG_INTERVAL_MS);

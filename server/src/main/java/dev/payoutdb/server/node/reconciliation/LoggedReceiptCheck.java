@@ -1,7 +1,6 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptCheckpoint;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
@@ -13,11 +12,11 @@ import dev.payoutdb.server.node.reconciliation.StoredReceipts.StoredReceipt;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.store.ChangeIndex;
+import dev.payoutdb.server.protocol.ReceiptFingerprint;
 import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -113,8 +112,12 @@ final class LoggedReceiptCheck {
     }
 
     void recordLoggedReceipts(List<Receipt> receipts) {
-        if (newerLoggedKeys.size() + receipts.size() <= MAX_GENERATION_KEY_COUNT) {
-            receipts.forEach(receipt -> newerLoggedKeys.add(hashKey(receipt.getIdempotencyKey())));
+        receipts.forEach(receipt -> recordLoggedKey(hashKey(receipt.getIdempotencyKey())));
+    }
+
+    void recordLoggedKey(long keyHash) {
+        if (newerLoggedKeys.size() < MAX_GENERATION_KEY_COUNT) {
+            newerLoggedKeys.add(keyHash);
         }
     }
 
@@ -153,9 +156,7 @@ final class LoggedReceiptCheck {
     }
 
     private static long hashKey(String idempotencyKey) {
-        return Hashing.farmHashFingerprint64()
-                .hashBytes(idempotencyKey.getBytes(StandardCharsets.UTF_8))
-                .asLong();
+        return ReceiptFingerprint.hashText(idempotencyKey);
     }
 
     /** Checks the receipts from {@link #checkpoint} to {@link #target}. */

@@ -96,6 +96,7 @@ final class ReceiptLogFollower {
     }
 
     void start() {
+        scans.start();
         Cancellable source = context.environment().conditions().addSource(this::reportConditions);
         scope.onClose(source::cancel);
         scope.repeat(CHECK_INTERVAL_MS, this::startDueScans);

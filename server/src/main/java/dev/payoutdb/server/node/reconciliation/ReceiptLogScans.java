@@ -67,6 +67,7 @@ final class ReceiptLogScans {
     private final ReceiptNotices notices;
     private final ShardState state;
     private final ShardMap shardMap;
+    private final KnownReceipts knownReceipts;
     private final Map<String, ProviderLog> logs = new TreeMap<>();
 
     /** The first position of the bank in force at the last scan, and the monotonic time of the first scan since. */
@@ -98,6 +99,12 @@ final class ReceiptLogScans {
         this.notices = notices;
         state = context.getState();
         shardMap = context.getTopology().getShardMap();
+        knownReceipts = new KnownReceipts(context);
+    }
+
+    /** Begins to remember the receipts and claims that are applied from now on. */
+    void start() {
+        context.listen(scope, knownReceipts);
     }
 
     /**
@@ -276,6 +283,8 @@ final class ReceiptLogScans {
                     .setScan(ReceiptScan.newBuilder()
                             .setIncludeClaimedKeys(true)
                             .setPeriodic(isPeriodic)
+                            // Any other scan would have to fetch its last page again to get the receipts.
+                            .setAcceptsFingerprints(isPeriodic)
                             .setScanId(isPeriodic ? 0 : context.environment().createRandomId()))
                     .setIncludeBodies(true)
                     .setCursor(cursor.toByteString())
@@ -284,8 +293,10 @@ final class ReceiptLogScans {
         }
 
         private void readPages(ReceiptRead read) {
-            reader.scanProvider(provider, read, this::applyReceipts, this::completePage, isComplete -> {
+            ReceiptReader.ScanFilter filter = knownReceipts.createFilter(log.check()::recordLoggedKey);
+            reader.scanProvider(provider, read, filter, this::applyReceipts, this::completePage, isComplete -> {
                 if (isComplete) {
+                    knownReceipts.expireFingerprints(ReceiptLag.getBoundMs(context, lastPage));
                     checkStoredReceipts();
                     onFinished.accept(Optional.of(lastPage));
                 } else if (mayResume()) {
@@ -414,6 +425,9 @@ final class ReceiptLogScans {
                                         .setAccountId(accountId)
                                         .build())
                                 .accountId();
+            } else if (isPeriodic) {
+                // A payout may wait for days after its claim, and its receipt is read again.
+                knownReceipts.addClaim(key, owner);
             }
             return owner.equals(NO_ACCOUNT) ? context.shard() : shardMap.getAccountShard(owner);
         }

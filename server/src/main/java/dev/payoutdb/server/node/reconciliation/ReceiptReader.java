@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
+import dev.payoutdb.core.proto.ScanFingerprints;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.Recovery;
@@ -43,6 +44,26 @@ final class ReceiptReader {
     private static final int MAX_UNCOMMITTED_STORE_PAGES = 4;
     /** Scans run beside payouts, whose acknowledgements wait for each slice. */
     private static final int SCAN_SLICE_RECEIPTS = 500;
+
+    /** Passes over the receipts of a scan that can have no consequence. */
+    interface ScanFilter {
+        /** Returns whether the receipts that a page omits are all of that kind. */
+        boolean confirmFingerprints(ScanFingerprints fingerprints);
+
+        List<Receipt> selectUnconfirmed(List<Receipt> receipts);
+    }
+
+    private static final ScanFilter NO_FILTER = new ScanFilter() {
+        @Override
+        public boolean confirmFingerprints(ScanFingerprints fingerprints) {
+            return false;
+        }
+
+        @Override
+        public List<Receipt> selectUnconfirmed(List<Receipt> receipts) {
+            return receipts;
+        }
+    };
 
     /** {@code receipts} parses the page once, on any thread. */
     private record QueuedPage(ReceiptPage page, Supplier<List<Receipt>> receipts) {
@@ -79,7 +100,7 @@ final class ReceiptReader {
     }
 
     /** Hands the receipts of {@code page} to {@code onPage}, and runs {@code onDone} when there is room for more. */
-    private void processPage(QueuedPage queued, Consumer<List<Receipt>> onPage, Runnable onDone) {
+    private void processPage(QueuedPage queued, ScanFilter filter, Consumer<List<Receipt>> onPage, Runnable onDone) {
         ReceiptPage page = queued.page();
         recentPagePositions.add(appendedPosition);
         // A scan runs beside payouts, so only its current page may be uncommitted.
@@ -89,14 +110,19 @@ final class ReceiptReader {
                 .loop()
                 .executeBlocking(
                         queued::parseReceipts,
-                        scope.guard(
-                                () -> processSlices(queued.receipts().get(), page.hasLogCursor(), 0, onPage, next)));
+                        scope.guard(() ->
+                                processSlices(queued.receipts().get(), page.hasLogCursor(), filter, 0, onPage, next)));
     }
 
     private void processSlices(
-            List<Receipt> receipts, boolean isScan, int startIndex, Consumer<List<Receipt>> onPage, Runnable onDone) {
+            List<Receipt> receipts,
+            boolean isScan,
+            ScanFilter filter,
+            int startIndex,
+            Consumer<List<Receipt>> onPage,
+            Runnable onDone) {
         int endIndex = Math.min(receipts.size(), startIndex + (isScan ? SCAN_SLICE_RECEIPTS : SLICE_RECEIPTS));
-        List<Receipt> slice = receipts.subList(startIndex, endIndex);
+        List<Receipt> slice = filter.selectUnconfirmed(receipts.subList(startIndex, endIndex));
         Runnable process = () -> {
             long endPosition = commitLog.getEndPosition();
             onPage.accept(slice);
@@ -104,21 +130,25 @@ final class ReceiptReader {
             if (endIndex == receipts.size()) {
                 onDone.run();
             } else {
-                scope.schedule(0, () -> processSlices(receipts, isScan, endIndex, onPage, onDone));
+                scope.schedule(0, () -> processSlices(receipts, isScan, filter, endIndex, onPage, onDone));
             }
         };
         List<String> keys = Lists.transform(slice, Receipt::getIdempotencyKey);
         ReadAhead.runWithRows(
                 context.environment().loop(),
                 context.getState(),
-                isScan ? keys : List.of(),
+                isScan ? keys.stream().filter(this::isClaimShard).toList() : List.of(),
                 keys,
                 scope.guard(process));
     }
 
+    private boolean isClaimShard(String key) {
+        return context.getTopology().getShardMap().getClaimShard(key) == context.shard();
+    }
+
     /** Begins to read the store of {@code gateway}. The pages wait, up to a limit, for {@link Transfer#processPages}. */
     Transfer openStore(String gateway, ReceiptRead read) {
-        Transfer transfer = new Transfer(() -> gateway, (_, next) -> next.run());
+        Transfer transfer = new Transfer(() -> gateway, NO_FILTER, (_, next) -> next.run());
         transfer.requestPage(read, 1);
         return transfer;
     }
@@ -140,12 +170,24 @@ final class ReceiptReader {
             Consumer<List<Receipt>> onPage,
             BiConsumer<ReceiptPage, Runnable> onPageEnd,
             Consumer<Boolean> onFinished) {
+        scanProvider(provider, read, NO_FILTER, onPage, onPageEnd, onFinished);
+    }
+
+    /** As the other form. {@code onPage} gets only the receipts that {@code filter} does not confirm. */
+    void scanProvider(
+            String provider,
+            ReceiptRead read,
+            ScanFilter filter,
+            Consumer<List<Receipt>> onPage,
+            BiConsumer<ReceiptPage, Runnable> onPageEnd,
+            Consumer<Boolean> onFinished) {
         ReceiptRead addressedRead = read.toBuilder()
                 .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
                 .setBankIdentity(BankState.getIdentity(context.getState(), provider))
                 .build();
-        Transfer transfer = new Transfer(this::selectGateway, onPageEnd);
+        Transfer transfer = new Transfer(this::selectGateway, filter, onPageEnd);
         transfer.processPages(onPage, onFinished);
+        transfer.acceptsFingerprints = read.getScan().getAcceptsFingerprints();
         transfer.requestPage(addressedRead, 1);
     }
 
@@ -160,10 +202,14 @@ final class ReceiptReader {
     /** The pages of one read. */
     final class Transfer {
         private final Supplier<String> gatewaySelector;
+        private final ScanFilter filter;
         private final BiConsumer<ReceiptPage, Runnable> onPageEnd;
         private @Nullable Consumer<List<Receipt>> onPage;
         private Consumer<Boolean> onFinished = _ -> {};
         private long queuedBytes;
+
+        /** That of the first read. A page that is read again with its receipts does not change it. */
+        private boolean acceptsFingerprints;
 
         /** The first is being processed. */
         private final Deque<QueuedPage> queuedPages = new ArrayDeque<>();
@@ -171,7 +217,9 @@ final class ReceiptReader {
         /** The next request, or the end of the transfer, which waits for the queue. */
         private @Nullable Runnable deferredAction;
 
-        private Transfer(Supplier<String> gatewaySelector, BiConsumer<ReceiptPage, Runnable> onPageEnd) {
+        private Transfer(
+                Supplier<String> gatewaySelector, ScanFilter filter, BiConsumer<ReceiptPage, Runnable> onPageEnd) {
+            this.filter = filter;
             this.gatewaySelector = gatewaySelector;
             this.onPageEnd = onPageEnd;
         }
@@ -232,6 +280,10 @@ final class ReceiptReader {
                 scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
                 return;
             }
+            if (page.hasFingerprints() && !filter.confirmFingerprints(page.getFingerprints())) {
+                requestPage(setAcceptsFingerprints(read, false), attempt);
+                return;
+            }
             queuedPages.addLast(new QueuedPage(page, Suppliers.memoize(() -> ReceiptPages.readReceipts(page))));
             queuedBytes += page.getSerializedSize();
             if (queuedPages.size() == 1) {
@@ -248,8 +300,19 @@ final class ReceiptReader {
                 deferUntil(
                         isStoreRead ? () -> queuedBytes < MAX_QUEUED_STORE_BYTES : this::isDrained,
                         () -> requestPage(
-                                read.toBuilder().setCursor(page.getNextCursor()).build(), 1));
+                                setAcceptsFingerprints(read, acceptsFingerprints).toBuilder()
+                                        .setCursor(page.getNextCursor())
+                                        .build(),
+                                1));
             }
+        }
+
+        private static ReceiptRead setAcceptsFingerprints(ReceiptRead read, boolean accepts) {
+            return read.getScan().getAcceptsFingerprints() == accepts
+                    ? read
+                    : read.toBuilder()
+                            .setScan(read.getScan().toBuilder().setAcceptsFingerprints(accepts))
+                            .build();
         }
 
         private boolean isDrained() {
@@ -279,6 +342,7 @@ final class ReceiptReader {
             QueuedPage first = queuedPages.getFirst();
             processPage(
                     first,
+                    filter,
                     onPage,
                     () -> onPageEnd.accept(first.page(), () -> {
                         queuedBytes -= queuedPages.removeFirst().page().getSerializedSize();
