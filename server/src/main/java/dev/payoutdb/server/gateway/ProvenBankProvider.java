@@ -88,8 +88,16 @@ final class ProvenBankProvider implements BankProvider {
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
+        readReceiptLog(cursor, _ -> {}, onResult);
+    }
+
+    /** As the other form. {@code onUnprovenPage} gets the page before its proof, so that the next one can be requested meanwhile. */
+    void readReceiptLog(String cursor, Consumer<ReadResult.Page> onUnprovenPage, Consumer<ReadResult> onResult) {
         adapter.readReceiptLog(cursor, unchecked -> {
             ReadResult result = checkRead(unchecked);
+            if (result instanceof ReadResult.Page page) {
+                onUnprovenPage.accept(page);
+            }
             Optional<PageDigest> digest = result instanceof ReadResult.Page page
                     ? Optional.of(new PageDigest(
                             cursor,

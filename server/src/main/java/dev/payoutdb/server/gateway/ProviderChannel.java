@@ -20,7 +20,7 @@ final class ProviderChannel {
     private final BankProvider adapter;
     private final BankProof proof;
     private final AvailabilityMeter availability = new AvailabilityMeter();
-    private final BankProvider provider;
+    private final ProvenBankProvider provider;
     private final RequestLimiter limiter;
     private final PullScheduler scheduler;
     private final BatchSender sender;

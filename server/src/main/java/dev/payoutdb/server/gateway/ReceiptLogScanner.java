@@ -1,5 +1,7 @@
 package dev.payoutdb.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.proto.Receipt;
@@ -33,8 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves scans of the provider's receipt log, so that shards that scan at about the same time share each page.
  *
- * <p>It fetches one page at a time, the earliest that a scan needs, and caches the last few. A scan that is ahead waits
- * for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
+ * <p>It fetches one page at a time, the earliest that a scan needs, and caches the last few. The next fetch overlaps the page's
+ * proof. A scan that is ahead waits for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
  * that all shards start theirs together.
  *
  * <p>The last page serves only periodic reads, and those that arrived before it was requested. So the end of any other
@@ -45,6 +47,9 @@ import org.slf4j.LoggerFactory;
 final class ReceiptLogScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptLogScanner.class);
     private static final int CACHED_PAGE_COUNT = 8;
+
+    /** A proof ends within two round trips: that of the running probe, and its own. */
+    private static final int MAX_FETCH_COUNT = 3;
     /** A scan without a read for this long delays no other, and pages unused for this long are dropped. */
     private static final long IDLE_TIMEOUT_MS = 2_000;
     /** The longest wait of one read for the scans behind it. */
@@ -72,8 +77,32 @@ final class ReceiptLogScanner {
     /** A page that was requested after the arrival of the read {@code readSequence}. */
     private record CachedPage(ReceiptLogPage page, long readSequence, long requestedAtMs, long receivedAtMs) {}
 
+    /** A page from its request until it is cached. */
+    private static final class Fetch {
+        final ReceiptLogCursor cursor;
+        final long readSequence;
+        final long requestedAtMs;
+
+        @Nullable
+        ReceiptLogPage page;
+
+        boolean isProven;
+
+        Fetch(ReceiptLogCursor cursor, long readSequence, long requestedAtMs) {
+            this.cursor = cursor;
+            this.readSequence = readSequence;
+            this.requestedAtMs = requestedAtMs;
+        }
+
+        boolean continuesScan(ReceiptLogCursor scanCursor) {
+            return page == null
+                    ? cursor.equals(scanCursor)
+                    : page.findStartIndex(scanCursor).isPresent();
+        }
+    }
+
     private final Environment environment;
-    private final BankProvider provider;
+    private final ProvenBankProvider provider;
     private final RequestLimiter limiter;
     private final BatchSender sender;
     private final Map<Integer, IdentifiedScan> scansByShard = new TreeMap<>();
@@ -89,9 +118,12 @@ final class ReceiptLogScanner {
 
     private long readCount;
     private long lastServedAtMs;
-    private boolean fetching;
 
-    ReceiptLogScanner(Environment environment, BankProvider provider, RequestLimiter limiter, BatchSender sender) {
+    /** Oldest first. Each cursor may have come from the previous page, so a page counts only after those before it. */
+    private final List<Fetch> fetches = new ArrayList<>();
+
+    ReceiptLogScanner(
+            Environment environment, ProvenBankProvider provider, RequestLimiter limiter, BatchSender sender) {
         this.sender = sender;
         this.environment = environment;
         this.provider = provider;
@@ -147,7 +179,7 @@ final class ReceiptLogScanner {
     }
 
     void checkTimeouts(long nowMs) {
-        if (!fetching) {
+        if (fetches.isEmpty()) {
             failReads(read -> nowMs - read.arrivedAtMs() >= ReceiptLookupQueue.QUEUE_TIMEOUT_MS);
         }
         progressByShard.values().removeIf(progress -> nowMs - progress.updatedAtMs() >= IDLE_TIMEOUT_MS);
@@ -163,7 +195,7 @@ final class ReceiptLogScanner {
 
     /** Returns the cursor to fetch at now, if any. */
     Optional<ReceiptLogCursor> findNextFetch(long nowMs) {
-        if (fetching || limiter.isLogPaused() || (waitingReads.isEmpty() && prefetchCursor == null)) {
+        if (!mayFetch() || limiter.isLogPaused() || (waitingReads.isEmpty() && prefetchCursor == null)) {
             return Optional.empty();
         }
         long slowestOffset = progressByShard.values().stream()
@@ -178,45 +210,44 @@ final class ReceiptLogScanner {
         Optional<ReceiptLogCursor> overdue = waitingReads.stream()
                 .filter(read -> nowMs - read.arrivedAtMs() >= MAX_YIELD_MS)
                 .map(WaitingRead::cursor)
+                .filter(this::needsFetch)
                 .findFirst();
         return overdue.or(
                 () -> Stream.concat(waitingReads.stream().map(WaitingRead::cursor), Stream.ofNullable(prefetchCursor))
-                        .filter(cursor -> cursor.getOffset() <= maxOffset)
+                        .filter(cursor -> cursor.getOffset() <= maxOffset && needsFetch(cursor))
                         .min(Comparator.comparingLong(ReceiptLogCursor::getOffset)));
+    }
+
+    private boolean mayFetch() {
+        return fetches.isEmpty() || (fetches.size() < MAX_FETCH_COUNT && fetches.getLast().page != null);
+    }
+
+    private boolean needsFetch(ReceiptLogCursor cursor) {
+        return fetches.stream().noneMatch(fetch -> fetch.continuesScan(cursor));
     }
 
     /** Fetches one page. The caller has checked the permit. */
     void sendRequest(ReceiptLogCursor cursor) {
-        fetching = true;
         prefetchCursor = cursor.equals(prefetchCursor) ? null : prefetchCursor;
-        long readSequence = readCount;
-        long requestedAtMs = environment.loop().monotonicMillis();
+        Fetch fetch = new Fetch(cursor, readCount, environment.loop().monotonicMillis());
+        fetches.add(fetch);
         limiter.takePermit();
         environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
-        provider.readReceiptLog(cursor.getProviderCursor(), result -> {
+        provider.readReceiptLog(cursor.getProviderCursor(), page -> routePage(fetch, page), result -> {
             limiter.recordLogResult(result);
+            if (!fetches.contains(fetch)) {
+                return;
+            }
             switch (result) {
-                case ReadResult.Page(List<Receipt> receipts, String nextCursor) -> {
-                    ShardMap shardMap = environment.getTopology().getShardMap();
-                    String clusterId = environment.getTopology().getClusterId();
-                    boolean echoesOrigins = provider.echoesOrigins();
-                    List<ReceiptLogPage> routed = new ArrayList<>(1);
-                    environment
-                            .loop()
-                            .executeBlocking(
-                                    () -> routed.add(new ReceiptLogPage(
-                                            shardMap,
-                                            cursor,
-                                            echoesOrigins ? markForeignReceipts(receipts, clusterId) : receipts,
-                                            nextCursor.isEmpty() ? cursor.getProviderCursor() : nextCursor,
-                                            nextCursor.isEmpty())),
-                                    () -> completeFetch(routed.getFirst(), readSequence, requestedAtMs));
+                case ReadResult.Page _ -> {
+                    fetch.isProven = true;
+                    cacheProvenPages();
                 }
-                case ReadResult.Throttled _ -> fetching = false;
+                case ReadResult.Throttled _ -> cancelFetches(fetch);
                 case ReadResult.Failed(String reason) -> {
-                    fetching = false;
+                    cancelFetches(fetch);
                     LOG.warn("A read of the provider's receipt log failed: {}", reason);
-                    Predicate<WaitingRead> isAffected = read -> read.sequence() <= readSequence
+                    Predicate<WaitingRead> isAffected = read -> read.sequence() <= fetch.readSequence
                             && read.cursor().getProviderCursor().equals(cursor.getProviderCursor());
                     if (result.equals(ReadResult.Failed.CURSOR_REJECTED)
                             && !cursor.getProviderCursor().isEmpty()) {
@@ -227,6 +258,46 @@ final class ReceiptLogScanner {
                 }
             }
         });
+    }
+
+    /** Discards {@code failed}, and everything that may have its cursor from that page. */
+    private void cancelFetches(Fetch failed) {
+        fetches.subList(fetches.indexOf(failed), fetches.size()).clear();
+        prefetchCursor = failed.page == null ? prefetchCursor : null;
+    }
+
+    private void routePage(Fetch fetch, ReadResult.Page unproven) {
+        ShardMap shardMap = environment.getTopology().getShardMap();
+        String clusterId = environment.getTopology().getClusterId();
+        boolean echoesOrigins = provider.echoesOrigins();
+        boolean isLast = unproven.nextCursor().isEmpty();
+        List<ReceiptLogPage> routed = new ArrayList<>(1);
+        environment
+                .loop()
+                .executeBlocking(
+                        () -> routed.add(new ReceiptLogPage(
+                                shardMap,
+                                fetch.cursor,
+                                echoesOrigins
+                                        ? markForeignReceipts(unproven.receipts(), clusterId)
+                                        : unproven.receipts(),
+                                isLast ? fetch.cursor.getProviderCursor() : unproven.nextCursor(),
+                                isLast)),
+                        () -> {
+                            ReceiptLogPage page = routed.getFirst();
+                            fetch.page = page;
+                            if (fetches.contains(fetch) && !page.isLast() && !(fetch.isProven && fetches.size() == 1)) {
+                                prefetchCursor = page.getEnd();
+                            }
+                            cacheProvenPages();
+                        });
+    }
+
+    private void cacheProvenPages() {
+        while (!fetches.isEmpty() && fetches.getFirst().isProven && fetches.getFirst().page != null) {
+            Fetch fetch = fetches.removeFirst();
+            completeFetch(requireNonNull(fetch.page), fetch.readSequence, fetch.requestedAtMs);
+        }
     }
 
     private static List<Receipt> markForeignReceipts(List<Receipt> receipts, String clusterId) {
@@ -260,7 +331,6 @@ final class ReceiptLogScanner {
     }
 
     private void completeFetch(ReceiptLogPage page, long readSequence, long requestedAtMs) {
-        fetching = false;
         cachedPages.addFirst(new CachedPage(
                 page, readSequence, requestedAtMs, environment.loop().monotonicMillis()));
         if (cachedPages.size() > CACHED_PAGE_COUNT) {
@@ -328,7 +398,7 @@ final class ReceiptLogScanner {
         } else {
             reply.setNextCursor(cursor.toByteString());
             progressByShard.put(waiting.shard(), new Progress(cursor.getOffset(), lastServedAtMs));
-            prefetchCursor = nextPage.isEmpty() ? cursor : prefetchCursor;
+            prefetchCursor = nextPage.isEmpty() && needsFetch(cursor) ? cursor : prefetchCursor;
         }
         waiting.onPage()
                 .accept(reply.setCompressedPages(ReceiptPages.compress(receipts.toByteArray()))

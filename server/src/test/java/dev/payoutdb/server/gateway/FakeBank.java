@@ -43,6 +43,10 @@ final class FakeBank implements BankProvider {
     long latencyMs = 40;
     int logPageSize = 100;
     int logReadCount;
+
+    /** How many of its first entries each page of the log lacks. */
+    int omittedEntryCount;
+
     /** How long the adapter is unready after each submission, as when it is short of CPU. */
     long submitCostMs;
 
@@ -132,7 +136,10 @@ final class FakeBank implements BankProvider {
         }
         int start = cursor.isEmpty() ? 0 : Integer.parseInt(cursor);
         int end = Math.min(receipts.size(), start + logPageSize);
-        answerRead(List.copyOf(receipts.subList(start, end)), end < receipts.size() ? "" + end : "", onResult);
+        answerRead(
+                List.copyOf(receipts.subList(start + omittedEntryCount, end)),
+                end < receipts.size() ? "" + end : "",
+                onResult);
     }
 
     private void answerRead(List<Receipt> page, String nextCursor, Consumer<ReadResult> onResult) {

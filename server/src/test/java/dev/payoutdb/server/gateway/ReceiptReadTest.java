@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.AnchorReceipt;
+import dev.payoutdb.core.proto.BankIdentity;
 import dev.payoutdb.core.proto.ConfigurationQuery;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.KeyList;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +46,7 @@ class ReceiptReadTest {
         final ReceiptRead read;
         final long requestId = reads.size() + 1L;
         int pageCount;
+        long endOffset;
         boolean complete;
         boolean failed;
 
@@ -64,6 +68,7 @@ class ReceiptReadTest {
 
         void receivePage(ReceiptPage page) {
             pageCount++;
+            endOffset = page.getLogCursor().getOffset();
             receipts.addAll(ReceiptPages.readReceipts(page));
             failed = page.getFailed();
             if (page.getNextCursor().isEmpty()) {
@@ -201,6 +206,74 @@ class ReceiptReadTest {
                             .toList());
         }
         assertThat(bank.logReadCount).isLessThan(pageCount * 3 / 2);
+    }
+
+    @Test
+    void fetchesTheNextPageDuringTheProofOfTheLast() {
+        int pageCount = 50;
+        PagedRead scan = startProvenScan(pageCount);
+
+        fixture.loop.advance(pageCount * (bank.latencyMs + 20) + 1_000);
+
+        assertThat(scan.complete).isTrue();
+        assertThat(scan.awaitKeys()).isEqualTo(listKeysOfFirstShard());
+        assertThat(bank.logReadCount)
+                .as("each page, and the last again after the last read")
+                .isEqualTo(pageCount + 1);
+    }
+
+    /** The other server's page is shorter, so every offset after it is false. */
+    @Test
+    void discardsThePagesAfterOneThatFailsItsProof() {
+        PagedRead failedScan = startProvenScan(5);
+        bank.latencyMs = 1_000;
+        advanceUntilLogRead(1);
+        bank.omittedEntryCount = 10;
+        advanceUntilLogRead(2);
+        bank.omittedEntryCount = 0;
+        fixture.loop.advance(bank.latencyMs / 2);
+        bank.probeOverride = Optional.of(new BankProvider.ReadResult.Page(List.of(), ""));
+        advanceUntilLogRead(3);
+        fixture.loop.advance(bank.probeLatencyMs);
+        bank.probeOverride = Optional.empty();
+        fixture.loop.advance(1_500);
+        assertThat(failedScan.failed).isTrue();
+
+        PagedRead scan = new PagedRead(0, createProvenScan());
+
+        assertThat(scan.awaitKeys()).isEqualTo(listKeysOfFirstShard());
+        assertThat(scan.endOffset).isEqualTo(bank.receipts.size());
+    }
+
+    private void advanceUntilLogRead(int readCount) {
+        for (int elapsedMs = 0; elapsedMs < 10_000 && bank.logReadCount < readCount; elapsedMs++) {
+            fixture.loop.advance(1);
+        }
+        assertThat(bank.logReadCount).isEqualTo(readCount);
+    }
+
+    private PagedRead startProvenScan(int pageCount) {
+        IntStream.range(0, pageCount * bank.logPageSize)
+                .forEach(index -> bank.recordArrival(GatewayFixture.createBody("k" + index)));
+        bank.latencyMs = 200;
+        bank.probeLatencyMs = 200;
+        return new PagedRead(0, createProvenScan());
+    }
+
+    /** With an anchor, each page needs a probe. */
+    private static ReceiptRead createProvenScan() {
+        return SCAN.toBuilder()
+                .setBankIdentity(BankIdentity.newBuilder()
+                        .addAnchors(AnchorReceipt.newBuilder()
+                                .setIdempotencyKey("k0")
+                                .setReceiptId("r0")))
+                .build();
+    }
+
+    private List<String> listKeysOfFirstShard() {
+        return bank.getArrivedKeys().stream()
+                .filter(key -> fixture.topology.getShardMap().getAccountShard("account-" + key) == 0)
+                .toList();
     }
 
     @Test
