@@ -427,14 +427,13 @@ final class BatchSender {
                 }
             }
             payoutCount += batch.getPayoutCount();
-            List<Receipt> summaries = ReceiptStore.stripBodies(batchReceipts);
-            store.putReceipts(batch, batchReceipts, summaries);
+            store.putReceipts(batch, batchReceipts);
             getTable(batch).completeWrite(batch.pull().getSequence());
             pullers.get(batch.pull().shard())
                     .sendReport(PullStatus.newBuilder()
                             .setPull(batch.pull().id())
                             .setState(PullStatus.State.WRITTEN)
-                            .addAllReceipts(summaries)
+                            .addAllReceipts(ReceiptStore.stripBodies(batchReceipts))
                             .build());
         }
         countPayouts("receipt", payoutCount - missingCount);

@@ -3,8 +3,6 @@ package dev.payoutdb.server.gateway;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchDigest;
@@ -23,8 +21,6 @@ import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.KeyValueStore.Row;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,20 +34,20 @@ import java.util.function.Consumer;
  * provider has the receipts that it lacks.
  *
  * <pre>
- * 'R' shard position epoch incarnation sequence history -> ReceiptPage with the receipts of one batch
- * 'S' shard position epoch incarnation sequence history -> the same without bodies, so that no read has to encode
+ * 'R' shard position epoch incarnation sequence history -> ReceiptPage with the receipts of one batch, compressed
  * 'D' shard position epoch incarnation sequence history -> their {@link ReceiptDigest}, unless the batch has no receipt
- * 'P' shard incarnation sequence                -> the key of the 'S' row
+ * 'P' shard incarnation sequence                -> the key of the 'R' row
  * 'F' incarnation                               -> FinalPullList
  * 'V'                                           -> the format version, one byte
  * </pre>
  *
  * The epoch is in the key because a forced failover reuses positions, and the history ID because a new cluster reuses
- * both. Rows of release 0.3.0 have no history ID.
+ * both. Rows of release 0.3.0 have no history ID. Releases before 0.7.0 did not compress, and their 'P' rows name a copy without bodies
+ * under 'S'. See journal/gateway-cost.md.
  */
 final class ReceiptStore {
     private static final byte RECEIPTS = 'R';
-    private static final byte SUMMARIES = 'S';
+    private static final byte LEGACY_SUMMARIES = 'S';
     private static final byte DIGESTS = 'D';
     private static final byte PULL_INDEX = 'P';
     private static final byte FINAL_LIST = 'F';
@@ -111,8 +107,8 @@ final class ReceiptStore {
         return receipt.toBuilder().clearBody().build();
     }
 
-    /** Records that the batch's request has ended. {@code summaries} are the receipts without their bodies. */
-    void putReceipts(Batch batch, List<Receipt> receipts, List<Receipt> summaries) {
+    /** Records that the batch's request has ended. */
+    void putReceipts(Batch batch, List<Receipt> receipts) {
         if (closed) {
             return;
         }
@@ -126,15 +122,20 @@ final class ReceiptStore {
                 incarnation,
                 pull.getSequence(),
                 historyIds[pull.shard()]);
-        byte[] summaryKey = replaceKind(key, SUMMARIES);
+
         byte[] indexKey = createKey(PULL_INDEX, pull.shard(), incarnation, pull.getSequence());
         rows.write(List.of(
-                new Mutation(key, encodeReceipts(receipts)),
-                new Mutation(summaryKey, encodeReceipts(summaries)),
+                // Compressed once here, the row is not compressed again by each compaction.
+                new Mutation(
+                        key,
+                        ReceiptPage.newBuilder()
+                                .setCompressedPages(ReceiptPages.compress(encodeReceipts(receipts)))
+                                .build()
+                                .toByteArray()),
                 new Mutation(
                         replaceKind(key, DIGESTS),
-                        receipts.isEmpty() ? null : Longs.toByteArray(ReceiptDigest.computeOfReceipts(summaries))),
-                new Mutation(indexKey, summaryKey)));
+                        receipts.isEmpty() ? null : Longs.toByteArray(ReceiptDigest.computeOfReceipts(receipts))),
+                new Mutation(indexKey, key)));
 
         long retention = environment.getSetting(Setting.RECEIPT_RETENTION_POSITIONS);
         long endPosition = batch.position() - retention;
@@ -149,7 +150,7 @@ final class ReceiptStore {
     Optional<List<Receipt>> findReceipts(int shard, PullId pull) {
         byte[] key = rows.get(createKey(PULL_INDEX, shard, pull.getGatewayIncarnation(), pull.getSequence()));
         byte[] value = key == null ? null : rows.get(key);
-        return Optional.ofNullable(value).map(ReceiptStore::parseReceipts);
+        return Optional.ofNullable(value).map(row -> stripBodies(parseReceipts(row)));
     }
 
     /** Reads a page of a {@code stored_after_position} range on another thread, so that shards read in parallel. */
@@ -180,8 +181,7 @@ final class ReceiptStore {
     }
 
     private void fillPage(int shard, History history, ReceiptRead read, long pageBytes, ReceiptPage.Builder page) {
-        byte receiptKind = read.getIncludeBodies() ? RECEIPTS : SUMMARIES;
-        byte kind = read.getDigestsOnly() ? DIGESTS : receiptKind;
+        byte kind = read.getDigestsOnly() ? DIGESTS : RECEIPTS;
         // The cursor omits the shard prefix, so that no cursor can reach another shard's rows.
         byte[] startKey = read.getCursor().isEmpty()
                 ? createKey(kind, shard, read.getStoredAfterPosition() + 1)
@@ -201,7 +201,7 @@ final class ReceiptStore {
                             startKey,
                             endKey,
                             () -> values.size() >= pageBytes,
-                            row -> values.writeBytes(row.value())))
+                            row -> values.writeBytes(encodeRow(row.value(), read.getIncludeBodies()))))
                     .setCompressedPages(ReceiptPages.compress(values.toByteArray()));
         }
     }
@@ -254,7 +254,7 @@ final class ReceiptStore {
             for (Row row : expiredRows) {
                 ByteBuffer pullId = ByteBuffer.wrap(row.key()).position(PULL_ID_OFFSET);
                 deletions.add(new Mutation(row.key(), null));
-                deletions.add(new Mutation(replaceKind(row.key(), SUMMARIES), null));
+                deletions.add(new Mutation(replaceKind(row.key(), LEGACY_SUMMARIES), null));
                 deletions.add(new Mutation(replaceKind(row.key(), DIGESTS), null));
                 deletions.add(new Mutation(createKey(PULL_INDEX, shard, pullId.getLong(), pullId.getLong()), null));
             }
@@ -271,15 +271,17 @@ final class ReceiptStore {
         });
     }
 
-    /** The bodies and hashes of the result share {@code value} instead of copying it. */
     private static List<Receipt> parseReceipts(byte[] value) {
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(value).newCodedInput();
-        input.enableAliasing(true);
-        try {
-            return ReceiptPage.parseFrom(input).getReceiptsList();
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot parse a receipt row of %d bytes".formatted(value.length), e);
+        return ReceiptPages.readReceipts(Protos.parse(ReceiptPage.parser(), value));
+    }
+
+    /** Returns the receipts of the row {@code value} as a serialized page without compression. */
+    private static byte[] encodeRow(byte[] value, boolean includesBodies) {
+        if (!includesBodies) {
+            return encodeReceipts(stripBodies(parseReceipts(value)));
         }
+        ByteString compressed = Protos.parse(ReceiptPage.parser(), value).getCompressedPages();
+        return compressed.isEmpty() ? value : ReceiptPages.decompress(compressed);
     }
 
     private static byte[] createKey(byte kind, int shard, long... parts) {

@@ -1,11 +1,8 @@
 package dev.payoutdb.server.protocol;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.Receipt;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
@@ -17,7 +14,7 @@ public final class ReceiptDigest {
     /** A range with more batches than this is compared receipt by receipt. */
     public static final int MAX_BATCH_COUNT = 250_000;
 
-    private final Hasher hasher = Hashing.murmur3_128().newHasher();
+    private long value;
 
     /** Returns the digest of the {@code receipts} that the bank has returned for one batch. */
     public static long computeOfReceipts(List<Receipt> receipts) {
@@ -46,17 +43,12 @@ public final class ReceiptDigest {
 
     private void addFields(
             String key, String receiptId, ByteString paymentHash, boolean isDeclined, boolean isValidArrival) {
-        hasher.putInt(key.length())
-                .putInt(receiptId.length())
-                .putBytes(key.getBytes(StandardCharsets.UTF_8))
-                .putBytes(receiptId.getBytes(StandardCharsets.UTF_8))
-                .putBytes(paymentHash.toByteArray())
-                .putBoolean(isDeclined)
-                .putBoolean(isValidArrival);
+        long fingerprint =
+                ReceiptFingerprint.hashPayment(ReceiptFingerprint.hashText(key), paymentHash, receiptId, isDeclined);
+        value = ReceiptFingerprint.combineHashes(value, isValidArrival ? fingerprint : ~fingerprint);
     }
 
-    /** Ends the digest. */
     public long computeValue() {
-        return hasher.hash().asLong();
+        return value;
     }
 }

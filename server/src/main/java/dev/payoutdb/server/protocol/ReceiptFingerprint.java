@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * What an ordinary receipt states to the shard of its account, and to the shard of its key, in 64 bits each. A gateway computes them
- * from the bank's log, and a primary from its rows. They are never stored. See journal/scan-fingerprints.md.
+ * from the bank's log, and a primary from its rows. {@link ReceiptDigest} stores a hash of them. See journal/scan-fingerprints.md.
  */
 public record ReceiptFingerprint(long keyHash, long payment, long claim) {
 
@@ -48,7 +48,7 @@ public record ReceiptFingerprint(long keyHash, long payment, long claim) {
         return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
     }
 
-    private static long combineHashes(long first, long second) {
+    static long combineHashes(long first, long second) {
         return HashCommon.murmurHash3(HashCommon.murmurHash3(first) + second);
     }
 }

@@ -28,11 +28,15 @@ public final class ReceiptPages {
                 : UnsafeByteOperations.unsafeWrap(Zstd.compress(serializedPages, COMPRESSION_LEVEL));
     }
 
+    public static byte[] decompress(ByteString compressedPages) {
+        return Zstd.decompress(compressedPages.toByteArray());
+    }
+
     /** Returns all receipts of {@code page}. Protobuf parses a concatenation of pages as one. */
     public static List<Receipt> readReceipts(ReceiptPage page) {
         List<Receipt> receipts = new ArrayList<>(page.getReceiptsList());
         if (!page.getCompressedPages().isEmpty()) {
-            byte[] serializedPages = Zstd.decompress(page.getCompressedPages().toByteArray());
+            byte[] serializedPages = decompress(page.getCompressedPages());
             receipts.addAll(Protos.parse(ReceiptPage.parser(), serializedPages).getReceiptsList());
         }
         return receipts;
