@@ -350,7 +350,7 @@ public final class HttpBankProvider implements BankProvider {
         logPageSize = pageSize;
         return client.sendGet(ProviderHttpClient.LOG_PATH + pageSize + startParameter, readTimeout, MAX_READ_BYTES)
                 .map(reply -> {
-                    if (reply.status() == STATUS_OK && reply.body().length() <= MAX_READ_BYTES / PAGE_SIZE_FACTOR) {
+                    if (reply.status() == STATUS_OK && reply.body().length <= MAX_READ_BYTES / PAGE_SIZE_FACTOR) {
                         logPageSize = Math.min(MAX_LOG_PAGE_SIZE, pageSize * PAGE_SIZE_FACTOR);
                     }
                     return reply;

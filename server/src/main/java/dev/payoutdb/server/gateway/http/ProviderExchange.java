@@ -1,11 +1,15 @@
 package dev.payoutdb.server.gateway.http;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.ErrorTexts;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DateFormatter;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -13,6 +17,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -31,7 +36,8 @@ final class ProviderExchange {
     static final int STATUS_THROTTLED = 429;
 
     /** {@code bodyWritten} is false if the provider replied to the request's headers alone. */
-    record Reply(int status, MultiMap headers, Buffer body, boolean bodyWritten) {
+    @SuppressWarnings("ArrayRecordComponent") // A Buffer would be copied again for the parser.
+    record Reply(int status, MultiMap headers, byte[] body, boolean bodyWritten) {
         int getIntHeader(String name) {
             String value = headers.get(name);
             Integer number = value == null ? null : Ints.tryParse(value);
@@ -63,7 +69,7 @@ final class ProviderExchange {
         /** A body that only the connection's end delimits may be cut. */
         ReadResult decodeReceipts(String listField, boolean includesDetails) {
             return ProviderJson.decodeReceipts(
-                    body.getBytes(),
+                    body,
                     listField,
                     headers.contains("Content-Length") || headers.contains("Transfer-Encoding", "chunked", true),
                     includesDetails);
@@ -76,7 +82,8 @@ final class ProviderExchange {
 
         /** Returns the status and the start of the body, as one line without long numbers. */
         String describeError() {
-            String text = ErrorTexts.maskError(body.getString(0, Math.min(body.length(), ErrorTexts.MAX_READ_LENGTH)));
+            String text = ErrorTexts.maskError(
+                    new String(body, 0, Math.min(body.length, ErrorTexts.MAX_READ_LENGTH), StandardCharsets.UTF_8));
             return "HTTP status " + status + (text.isEmpty() ? "" : ": " + text);
         }
     }
@@ -160,7 +167,7 @@ final class ProviderExchange {
     private Future<?> readReply(HttpClientResponse response) {
         if (response.statusCode() == STATUS_THROTTLED || !bodyWritten) {
             // The status line is the proof. The provider may close the connection right after it.
-            result.tryComplete(new Reply(response.statusCode(), response.headers(), Buffer.buffer(), bodyWritten));
+            result.tryComplete(new Reply(response.statusCode(), response.headers(), new byte[0], bodyWritten));
         }
         return readBody(response)
                 .map(content ->
@@ -168,21 +175,24 @@ final class ProviderExchange {
     }
 
     /** Fails as soon as the body exceeds {@code maxReplyBytes}. */
-    private Future<Buffer> readBody(HttpClientResponse response) {
-        Promise<Buffer> body = Promise.promise();
-        Buffer content = Buffer.buffer();
+    private Future<byte[]> readBody(HttpClientResponse response) {
+        Promise<byte[]> body = Promise.promise();
+        Integer statedLength = Ints.tryParse(Strings.nullToEmpty(response.getHeader("Content-Length")));
+        ByteBuf content = Unpooled.buffer(statedLength == null ? 0 : Math.clamp(statedLength, 0, maxReplyBytes));
         response.handler(chunk -> {
             if (body.future().isComplete()) {
                 return;
             }
-            if (chunk.length() > maxReplyBytes - content.length()) {
+            if (chunk.length() > maxReplyBytes - content.readableBytes()) {
                 body.tryFail(new ReplyTooLargeException(maxReplyBytes));
             } else {
-                content.appendBuffer(chunk);
+                content.ensureWritable(chunk.length());
+                chunk.getBytes(content.array(), content.writerIndex());
+                content.writerIndex(content.writerIndex() + chunk.length());
             }
         });
         response.exceptionHandler(body::tryFail);
-        response.endHandler(_ -> body.tryComplete(content));
+        response.endHandler(_ -> body.tryComplete(ByteBufUtil.getBytes(content, 0, content.readableBytes(), false)));
         return body.future();
     }
 }

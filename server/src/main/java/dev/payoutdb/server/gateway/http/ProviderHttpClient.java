@@ -182,8 +182,7 @@ final class ProviderHttpClient {
         RequestOptions options = createOptions(HttpMethod.POST, "/v1/submissions")
                 .putHeader("Payout-Count", Integer.toString(bodies.size()));
         // On the I/O thread, the encoding would delay another request between its grant and its write.
-        Future<Buffer> encoded =
-                executeBlocking(() -> Buffer.buffer(ProviderJson.encodeSubmission(bodies, config.sendsMetadata())));
+        Future<Buffer> encoded = executeBlocking(() -> ProviderJson.encodeSubmission(bodies, config.sendsMetadata()));
         Future<Void> _ = exchange.getWriteEnded().onComplete(_ -> gate.reportWritten());
         Future<T> result = startExchange(
                 idle,

@@ -20,8 +20,14 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptDetails;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +47,9 @@ public final class ProviderJson {
 
     private ProviderJson() {}
 
-    static byte[] encodeSubmission(List<ByteString> bodies, boolean includesMetadata) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream(bodies.size() * ESTIMATED_PAYOUT_BYTES);
+    static Buffer encodeSubmission(List<ByteString> bodies, boolean includesMetadata) {
+        ByteBuf json = Unpooled.buffer(bodies.size() * ESTIMATED_PAYOUT_BYTES);
+        OutputStream output = new ByteBufOutputStream(json);
         try (JsonGenerator generator = PayoutJson.FACTORY.createGenerator(output)) {
             generator.writeStartObject();
             generator.writeArrayFieldStart("payouts");
@@ -59,7 +66,7 @@ public final class ProviderJson {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode the request", e);
         }
-        return output.toByteArray();
+        return BufferInternal.buffer(json);
     }
 
     static byte[] encodeLookup(List<String> idempotencyKeys, String cursor) {
