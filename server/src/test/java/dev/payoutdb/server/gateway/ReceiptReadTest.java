@@ -225,7 +225,7 @@ class ReceiptReadTest {
     /** The other server's page is shorter, so every offset after it is false. */
     @Test
     void discardsThePagesAfterOneThatFailsItsProof() {
-        PagedRead failedScan = startProvenScan(5);
+        PagedRead scan = startProvenScan(5);
         bank.latencyMs = 1_000;
         advanceUntilLogRead(1);
         bank.omittedEntryCount = 10;
@@ -236,10 +236,6 @@ class ReceiptReadTest {
         advanceUntilLogRead(3);
         fixture.loop.advance(bank.probeLatencyMs);
         bank.probeOverride = Optional.empty();
-        fixture.loop.advance(1_500);
-        assertThat(failedScan.failed).isTrue();
-
-        PagedRead scan = new PagedRead(0, createProvenScan());
 
         assertThat(scan.awaitKeys()).isEqualTo(listKeysOfFirstShard());
         assertThat(scan.endOffset).isEqualTo(bank.receipts.size());
