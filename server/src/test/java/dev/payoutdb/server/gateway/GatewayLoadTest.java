@@ -53,6 +53,26 @@ class GatewayLoadTest {
         }
     }
 
+    @Test
+    void sendsThePeakOfTheTargetToASlowBank() {
+        createCluster(40, action -> fixture.loop.schedule(12, action));
+        fixture.bank.limits = new BankProvider.Limits(5_000, 60);
+        fixture.bank.latencyMs = 200;
+        fixture.bank.probeLatencyMs = 200;
+        int offeredRate = 120_000;
+        int seconds = 8;
+        for (int step = 0; step < seconds * 1_000 / STEP_MS; step++) {
+            primaries.forEach(primary -> primary.createPayouts(offeredRate / 40 * STEP_MS / 1_000));
+            fixture.loop.advance(STEP_MS);
+        }
+
+        assertThat(seconds * offeredRate - fixture.bank.receipts.size())
+                .as("unsent payouts")
+                .isLessThan(offeredRate * 400 / 1_000);
+        assertThat(primaries)
+                .allSatisfy(primary -> assertThat(primary.abandonedCount).isZero());
+    }
+
     @ParameterizedTest(name = "{1} requests/s of {0} payouts")
     @CsvSource({"1000, 100", "100, 20", "50, 5"})
     void sharesASaturatedProviderFairlyAndHoldsLittle(int requestSize, int requestRate) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.AnchorReceipt;
 import dev.payoutdb.core.proto.BankIdentity;
 import dev.payoutdb.core.proto.ConfigurationQuery;
@@ -16,6 +17,7 @@ import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.ReceiptPages;
+import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.util.ArrayList;
@@ -28,6 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceiptReadTest {
     private static final int SHARD_COUNT = 8;
@@ -135,8 +139,30 @@ class ReceiptReadTest {
     void deletesReceiptsBeyondTheRetention() {
         sendBatches(1, 100, 50, 100);
         assertThat(readStore(0, 0)).hasSize(11).startsWith("e1-p4000").endsWith("e1-p5000");
-        // Four rows for each batch, and the format version.
-        assertThat(fixture.rows.getRowCount()).isEqualTo(4 * 11 + 1);
+        // Three rows for each batch, and the format version.
+        assertThat(fixture.rows.getRowCount()).isEqualTo(3 * 11 + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsTheUncompressedRowsOfEarlierReleases(boolean includesBodies) {
+        sendBatches(1, 5, 2, 1);
+        KeyValueStore.Row row =
+                fixture.rows.scan(new byte[] {'R'}, new byte[] {'S'}, 1).getFirst();
+        List<Receipt> stored = ReceiptPages.readReceipts(Protos.parse(ReceiptPage.parser(), row.value()));
+        fixture.rows.write(List.of(new KeyValueStore.Mutation(
+                row.key(),
+                ReceiptPage.newBuilder().addAllReceipts(stored).build().toByteArray())));
+
+        PagedRead read = new PagedRead(
+                0,
+                ReceiptRead.newBuilder()
+                        .setStoredAfterPosition(0)
+                        .setIncludeBodies(includesBodies)
+                        .build());
+
+        assertThat(read.awaitKeys()).containsExactly("e1-p5", "e1-p6");
+        assertThat(read.receipts).isEqualTo(includesBodies ? bank.receipts : ReceiptStore.stripBodies(bank.receipts));
     }
 
     @Test
