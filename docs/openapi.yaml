@@ -20,6 +20,7 @@ security:
 tags:
   - {name: payouts}
   - {name: pay-runs}
+  - {name: approvals, description: For the roles `approver` and `operator`.}
   - {name: accounts}
   - {name: ledgers}
   - {name: operations}
@@ -632,6 +633,76 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/PayRun'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/held-pay-runs:
+    get:
+      operationId: listHeldPayRuns
+      tags: [pay-runs]
+      summary: List the pay runs that await an approval or their release time
+      description: >-
+        In the order of their IDs. A page has at most 500.
+      parameters:
+        - $ref: '#/components/parameters/AllowPartial'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/HoldPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/held-rows:
+    get:
+      operationId: listHeldRows
+      tags: [pay-runs]
+      summary: List the rows that an approval would cover
+      description: >-
+        They are the rows of the run's held files, submitted or not. A page has at most 1,000, and may be empty before the end. A run that
+        is not held is `not_found`. A cursor gets 409 once the rows have changed.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/Cursor'
+        - $ref: '#/components/parameters/Limit'
+        - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
+      responses:
+        '200':
+          description: One page.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/HeldRowPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/pay-runs/{pay_run_id}/approve:
+    post:
+      operationId: approvePayRun
+      tags: [approvals]
+      summary: Approve the held rows of a pay run
+      description: >-
+        It needs the role `approver` or `operator`, and a credential that has submitted none of the rows. The run is released at once, or at
+        its release time. It is safe to repeat. Another digest than the present one gets 409, as does a cancelled run.
+      parameters:
+        - $ref: '#/components/parameters/PayRunId'
+        - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [digest, reason]
+              properties:
+                digest: {type: string, description: That of the reviewed rows.}
+                reason: {$ref: '#/components/schemas/ReasonText'}
+      responses:
+        '200':
+          description: The hold afterwards.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Hold'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/pay-runs/{pay_run_id}/manifest:
     get:
       operationId: getManifest
@@ -776,6 +847,13 @@ paths:
               properties:
                 expected_version: {type: integer, format: int64, minimum: 0, description: 0 adds the employer.}
                 display_name: {type: string}
+                time_zone: {type: string, description: The IANA zone of its pay dates and local times. By default UTC.}
+                banking_calendar: {type: string, description: 'A holiday calendar of the library Strata. By default `NYFD`, that of the Federal Reserve.'}
+                closed_day_policy: {type: string, enum: [refuse, preceding, following], description: What happens to a pay date on a closed day. By default `refuse`.}
+                approval_thresholds:
+                  description: What it may pay in 24 hours without an approval. An unlisted currency has 0. With null, it needs no approvals.
+                  type: [array, 'null']
+                  items: {$ref: '#/components/schemas/CurrencyAmount'}
       responses:
         '200':
           description: The employer.
@@ -1680,6 +1758,16 @@ components:
             The key's first submission decides it, and it is not compared in a replay. A replacement without one joins
             its original's pay run, unless that is cancelled. A replacement that names a cancelled run is refused.
           oneOf: [{$ref: '#/components/schemas/PayRunId'}, {type: 'null'}]
+        release_at:
+          description: >-
+            Holds the payout until this time, in ISO 8601. Without an offset, it is in the employer's time zone. It needs a `pay_run_id`, and
+            all rows of a held run must have the same time. A replay must have it too. The bank does not get it.
+          type: [string, 'null']
+          examples: ['2027-01-29T09:00:00-05:00']
+        pay_date:
+          description: As `release_at`, for the start of this banking day in the employer's time zone.
+          type: [string, 'null']
+          format: date
         split:
           description: >-
             Tells apart the payouts of one account in one pay run, such as `net` and `savings`. It is not compared in a replay, and
@@ -1805,6 +1893,14 @@ components:
             alone: {type: boolean, description: Whether the last one had no other payout.}
             first_rejected_at: {type: string, format: date-time}
             next_attempt_at: {type: string, format: date-time, description: Until then the payout can be cancelled. Absent while the last rejection is being verified.}
+        release_at: {type: string, description: That of its request. A time with an offset is shown in UTC.}
+        pay_date: {type: string, format: date, description: That of its request.}
+        hold_reason:
+          description: >-
+            Present while the payout is held. It ends without a new `version`. A payout with `schedule` may need an approval too, which its
+            run's `hold` shows.
+          type: string
+          enum: [schedule, approval]
         return:
           description: Present if the bank paid it and the money came back. The state is then `declined`.
           type: object
@@ -1932,13 +2028,7 @@ components:
             amounts:
               description: The sum of each of the file's currencies.
               type: array
-              items:
-                type: object
-                additionalProperties: false
-                required: [currency, amount_minor]
-                properties:
-                  currency: {$ref: '#/components/schemas/Currency'}
-                  amount_minor: {type: integer, format: int64, minimum: 0}
+              items: {$ref: '#/components/schemas/CurrencyAmount'}
     PayFileRows:
       type: object
       additionalProperties: false
@@ -2017,6 +2107,7 @@ components:
       properties:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         employer: {$ref: '#/components/schemas/EmployerId'}
+        hold: {description: Null if no file of the run was ever held., oneOf: [{$ref: '#/components/schemas/Hold'}, {type: 'null'}]}
         settled: {type: boolean, description: No payout is pending or uncertain.}
         fully_paid:
           description: Every line is paid, itself or through a replacement in this run, and none has an open conflict.
@@ -2077,6 +2168,62 @@ components:
               corrected_by: {type: [string, 'null']}
               submitted_by: {type: string}
         unavailable_shards: {type: array, items: {type: integer}}
+    CurrencyAmount:
+      type: object
+      additionalProperties: false
+      required: [currency, amount_minor]
+      properties:
+        currency: {$ref: '#/components/schemas/Currency'}
+        amount_minor: {type: integer, format: int64, minimum: 0}
+    Hold:
+      description: Why the payouts of a pay run wait, or its last release.
+      type: object
+      required: [pay_run_id, employer, state, release_at, pay_date, effective_date, released_at, digest, row_count, amounts, submitted_by, approval]
+      properties:
+        pay_run_id: {$ref: '#/components/schemas/PayRunId'}
+        employer: {$ref: '#/components/schemas/EmployerId'}
+        state: {type: string, enum: [awaiting_approval, scheduled, released, cancelled]}
+        release_at: {$ref: '#/components/schemas/OptionalTime', description: Null if it waits only for an approval.}
+        pay_date: {type: [string, 'null'], format: date}
+        effective_date: {type: [string, 'null'], format: date, description: The pay date after the employer's `closed_day_policy`.}
+        released_at: {$ref: '#/components/schemas/OptionalTime'}
+        digest: {type: [string, 'null'], description: What an approval must name. Null once the run is released or cancelled.}
+        row_count: {$ref: '#/components/schemas/Count'}
+        amounts: {type: array, items: {$ref: '#/components/schemas/CurrencyAmount'}}
+        submitted_by: {type: array, items: {type: string}, description: The credentials that cannot approve it.}
+        approval:
+          type: [object, 'null']
+          required: [actor, reason, approved_at]
+          properties:
+            actor: {type: string}
+            reason: {type: string}
+            approved_at: {$ref: '#/components/schemas/Time'}
+    HoldPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: '#/components/schemas/Hold'}}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
+    HeldRowPage:
+      type: object
+      required: [data, digest, next_cursor]
+      properties:
+        data:
+          type: array
+          items:
+            type: object
+            required: [idempotency_key, account_id, split, amount_minor, currency, account_number, replaces]
+            properties:
+              idempotency_key: {$ref: '#/components/schemas/IdempotencyKey'}
+              account_id: {$ref: '#/components/schemas/AccountId'}
+              split: {type: [string, 'null']}
+              amount_minor: {type: integer, format: int64}
+              currency: {$ref: '#/components/schemas/Currency'}
+              account_number: {type: string, description: Masked except for its last four characters.}
+              replaces: {type: [string, 'null']}
+        digest: {type: string, description: Approves the rows of all pages.}
+        next_cursor: {$ref: '#/components/schemas/NextCursor'}
     PayRunClosureRequest:
       type: object
       additionalProperties: false
@@ -2283,7 +2430,8 @@ components:
           description: Why the shard's state permits no new payout, or null.
           oneOf: [{$ref: '#/components/schemas/Blocker'}, {type: 'null'}]
         payout_count: {$ref: '#/components/schemas/OptionalCount'}
-        pending_count: {$ref: '#/components/schemas/OptionalCount'}
+        pending_count: {$ref: '#/components/schemas/OptionalCount', description: Without the held payouts.}
+        held_count: {$ref: '#/components/schemas/OptionalCount'}
         uncertain_count: {$ref: '#/components/schemas/OptionalCount'}
         unresolved_count: {$ref: '#/components/schemas/OptionalCount'}
         late_receipt_count: {$ref: '#/components/schemas/OptionalCount'}
@@ -2697,11 +2845,18 @@ components:
     EmployerId: {type: string, pattern: '^[a-z0-9-]{1,15}$'}
     Employer:
       type: object
-      required: [employer, version, display_name, updated_by]
+      required: [employer, version, display_name, time_zone, banking_calendar, closed_day_policy, approval_thresholds, updated_by]
       properties:
         employer: {$ref: '#/components/schemas/EmployerId'}
         version: {type: integer, format: int64, description: Counts the changes of its settings.}
         display_name: {type: [string, 'null']}
+        time_zone: {type: string, description: The IANA zone of its pay dates and local times. By default UTC.}
+        banking_calendar: {type: string, description: 'A holiday calendar of the library Strata. By default `NYFD`, that of the Federal Reserve.'}
+        closed_day_policy: {type: string, enum: [refuse, preceding, following], description: What happens to a pay date on a closed day. By default `refuse`.}
+        approval_thresholds:
+          description: What it may pay in 24 hours without an approval. An unlisted currency has 0. With null, it needs no approvals.
+          type: [array, 'null']
+          items: {$ref: '#/components/schemas/CurrencyAmount'}
         updated_by: {type: [string, 'null'], description: The credential that made the last change.}
     EmployerPage:
       type: object

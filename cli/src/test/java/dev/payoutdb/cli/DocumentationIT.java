@@ -64,6 +64,8 @@ class DocumentationIT {
     void runsPayrollDay() throws Exception {
         assertThat(runPages("docs/pay-runs.md"))
                 .contains(
+                        "awaiting_approval",
+                        "The run was released at",
                         "8 payouts are cancelled. It was too late for 0.",
                         "returned with code R02",
                         "Pay run january is fully paid.",

@@ -1,5 +1,7 @@
 package dev.payoutdb.client;
 
+import dev.payoutdb.client.model.HeldRow;
+import dev.payoutdb.client.model.Hold;
 import dev.payoutdb.client.model.ManifestResult;
 import dev.payoutdb.client.model.ManifestStatus;
 import dev.payoutdb.client.model.PayRun;
@@ -116,5 +118,21 @@ public final class PayRunClient {
                         correctedBy == null ? Map.of() : Map.of("corrected_by", correctedBy)),
                 tokens,
                 PayRun.class);
+    }
+
+    /** Lists the rows that an approval would cover. Read {@link PayRun#hold} first: its digest is refused if the rows have changed since. */
+    public Listing<HeldRow> listHeldRows() {
+        return executor.list(path + "/held-rows", tokens, HeldRow.class);
+    }
+
+    /** Approves the rows of {@code digest}. The credential must be an approver or an operator that has submitted none of them. */
+    public Hold approvePayRun(String digest, String reason) {
+        return executor.execute(
+                new ApiRequest(
+                        ApiRequest.Kind.IDEMPOTENT_WRITE,
+                        path + "/approve",
+                        Map.of("digest", digest, "reason", reason)),
+                tokens,
+                Hold.class);
     }
 }

@@ -3,6 +3,7 @@ package dev.payoutdb.client;
 import dev.payoutdb.client.model.Account;
 import dev.payoutdb.client.model.AccountKeys;
 import dev.payoutdb.client.model.ChangePage;
+import dev.payoutdb.client.model.Hold;
 import dev.payoutdb.client.model.PayFile;
 import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.Payout;
@@ -206,6 +207,11 @@ public final class Session {
     /** Returns the operations on the pay run {@code payRunId}, which need not exist yet. */
     public PayRunClient openPayRun(String payRunId) {
         return new PayRunClient(executor, tokens, payRunId);
+    }
+
+    /** Lists the pay runs that await an approval or their release time, by ID. */
+    public Listing<Hold> listHeldPayRuns() {
+        return executor.list("/v1/held-pay-runs", tokens, Hold.class);
     }
 
     /** Returns a cursor of the change feed that skips every change up to now. */

@@ -31,9 +31,11 @@ import dev.payoutdb.simulation.workload.Clients;
 import dev.payoutdb.simulation.workload.Operator;
 import dev.payoutdb.simulation.workload.OperatorRoutine;
 import dev.payoutdb.simulation.workload.PayRunWorkload;
+import dev.payoutdb.simulation.workload.PaydayWorkload;
 import dev.payoutdb.simulation.workload.PayrollWorkload;
 import dev.payoutdb.simulation.workload.RandomWorkload;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,6 +64,7 @@ public final class Simulation {
     private final PayRunWorkload payRuns;
     private @Nullable UndetectedRollback rollback;
     private final PayrollWorkload payrolls;
+    private final PaydayWorkload paydays;
 
     /** What a run adds to the random faults. The seed's last decimal digit selects it. */
     public enum Mode {
@@ -126,6 +129,7 @@ public final class Simulation {
         payRuns = new PayRunWorkload(clients, operator);
         routine.setCancellations(payRuns.getCancellations());
         payrolls = new PayrollWorkload(clients, operator, payRuns.getCancellations());
+        paydays = new PaydayWorkload(clients, operator, payRuns.getCancellations());
     }
 
     public static Outcome runSeed(long seed) {
@@ -163,6 +167,10 @@ public final class Simulation {
         BooleanSupplier keepsRecords = () -> workload.isRunning() && (rollback == null || !rollback.isInLostHistory());
         payRuns.startInSomeRuns(keepsRecords);
         payrolls.startInSomeRuns(keepsRecords);
+        paydays.startInSomeRuns(
+                keepsRecords,
+                EnumSet.of(Mode.FORCED_FAILOVER, Mode.RESTORE, Mode.UNDECLARED_RESTORE, Mode.UNDETECTED_ROLLBACK)
+                        .contains(mode));
         workload.start();
         if (random.drawChance(0.9)) {
             cluster.runFor(random.nextLong(1_000, 2_000));
@@ -182,6 +190,7 @@ public final class Simulation {
         routine.setResolving(false);
         audit.verifyShardsPay();
         payrolls.finishPayrolls();
+        paydays.finishRuns();
         List<ShardListing> listings = audit.verifyConvergence();
         payrolls.verifyNetPayments();
         for (int shard : cluster.getShards()) {

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
             BenchCommand.FailoverCommand.class,
             BenchCommand.CatchUpCommand.class,
             BenchCommand.DrainCommand.class,
+            PaydayCommand.class,
             BenchCommand.GatewayDeathCommand.class,
             PartialFailureCommand.class,
             RoutingCommand.class,

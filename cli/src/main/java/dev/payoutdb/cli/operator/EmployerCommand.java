@@ -1,16 +1,23 @@
 package dev.payoutdb.cli.operator;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.HoldTexts;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.client.EmployerClient;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.model.ControlTotal;
 import dev.payoutdb.client.model.Employer;
 import dev.payoutdb.client.model.EmployerSettings;
+import dev.payoutdb.core.payout.PayoutValidator;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,12 +36,21 @@ public final class EmployerCommand {
     private EmployerCommand() {}
 
     private static Table createTable(List<Employer> employers) {
-        Table table = new Table("EMPLOYER", "NAME", "UPDATED BY");
+        Table table =
+                new Table("EMPLOYER", "NAME", "TIME ZONE", "CALENDAR", "CLOSED DAYS", "APPROVAL ABOVE", "UPDATED BY");
         employers.forEach(employer -> table.addRow(
                 employer.employer(),
                 Strings.nullToEmpty(employer.displayName()),
+                employer.timeZone(),
+                employer.bankingCalendar(),
+                employer.closedDayPolicy(),
+                formatThresholds(employer.approvalThresholds()),
                 Strings.nullToEmpty(employer.updatedBy())));
         return table;
+    }
+
+    private static String formatThresholds(@Nullable List<ControlTotal.Amount> thresholds) {
+        return thresholds == null ? "none" : thresholds.isEmpty() ? "0" : HoldTexts.formatAmounts(thresholds);
     }
 
     abstract static class ChangeCommand extends OperatorCommand {
@@ -44,9 +60,62 @@ public final class EmployerCommand {
         @Option(names = "--name", paramLabel = "TEXT", description = "The employer's name for people.")
         private @Nullable String displayName;
 
+        @Option(
+                names = "--time-zone",
+                paramLabel = "ZONE",
+                description = "The IANA zone of its pay dates and local times. Default: UTC.")
+        private @Nullable String timeZone;
+
+        @Option(
+                names = "--banking-calendar",
+                paramLabel = "ID",
+                description =
+                        "The days on which its banks are closed, such as EUTA or GBLO. Default: NYFD, the Federal Reserve's.")
+        private @Nullable String bankingCalendar;
+
+        @Option(
+                names = "--closed-day",
+                paramLabel = "POLICY",
+                description = "What happens to a pay date on such a day: ${COMPLETION-CANDIDATES}. Default: refuse.")
+        private EmployerSettings.@Nullable ClosedDayPolicy closedDayPolicy;
+
+        @Option(
+                names = "--approval-threshold",
+                paramLabel = "CUR=AMOUNT|none",
+                description =
+                        "What it may pay in 24 hours without an approval, in major units. Repeat it for each currency, because any other has 0. Required by add.")
+        List<String> thresholds = new ArrayList<>();
+
+        private ControlTotal.Amount parseThreshold(String text) {
+            List<String> parts = Splitter.on('=').limit(2).splitToList(text);
+            checkUsage(
+                    text.matches("[A-Z]{3}=\\d{1,13}(\\.\\d+)?"),
+                    "--approval-threshold must be none, or a currency and an amount, as in USD=50000");
+            BigDecimal amountMinor =
+                    new BigDecimal(parts.getLast()).movePointRight(PayoutValidator.getFractionDigits(parts.getFirst()));
+            checkUsage(
+                    amountMinor.scale() <= 0,
+                    "--approval-threshold %s has more decimals than its currency".formatted(text));
+            return new ControlTotal.Amount(parts.getFirst(), amountMinor.longValueExact());
+        }
+
         /** Returns {@code settings} with the given options. */
         final EmployerSettings applyOptions(EmployerSettings settings) {
-            return displayName == null ? settings : settings.withDisplayName(Strings.emptyToNull(displayName));
+            EmployerSettings changed = (displayName == null
+                            ? settings
+                            : settings.withDisplayName(Strings.emptyToNull(displayName)))
+                    .withCalendar(
+                            Objects.requireNonNullElse(timeZone, settings.timeZone()),
+                            Objects.requireNonNullElse(bankingCalendar, settings.bankingCalendar()),
+                            Objects.requireNonNullElse(closedDayPolicy, settings.closedDayPolicy()));
+            return thresholds.isEmpty()
+                    ? changed
+                    : changed.withApprovalThresholds(
+                            thresholds.equals(List.of("none"))
+                                    ? null
+                                    : thresholds.stream()
+                                            .map(this::parseThreshold)
+                                            .toList());
         }
 
         abstract Employer changeEmployer(EmployerClient employers);
@@ -67,6 +136,9 @@ public final class EmployerCommand {
     static final class AddCommand extends ChangeCommand {
         @Override
         Employer changeEmployer(EmployerClient employers) {
+            checkUsage(
+                    !thresholds.isEmpty(),
+                    "--approval-threshold is required. Give an amount, as in USD=50000, or none.");
             return employers.addEmployer(employerId, applyOptions(EmployerSettings.DEFAULTS));
         }
     }

@@ -1,6 +1,7 @@
 package dev.payoutdb.cli.operator;
 
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.HoldTexts;
 import dev.payoutdb.cli.support.OperatorCommand;
 import dev.payoutdb.cli.support.Table;
 import dev.payoutdb.cli.support.Terminal;
@@ -30,12 +31,15 @@ import picocli.CommandLine.Parameters;
 /** Sums, lists, exports and cancels one pay run. */
 @Command(
         name = "pay-run",
-        description = "Find, show, list, export or cancel a pay run.",
+        description = "Find, show, list, export, approve or cancel a pay run.",
         subcommands = {
             FindPayRunsCommand.class,
             PayRunCommand.ShowCommand.class,
             PayRunCommand.ListCommand.class,
             PayRunCommand.ExportCommand.class,
+            HoldCommands.HeldCommand.class,
+            HoldCommands.ReviewCommand.class,
+            HoldCommands.ApproveCommand.class,
             PayRunCommand.CancelRunCommand.class
         })
 public final class PayRunCommand {
@@ -74,6 +78,9 @@ public final class PayRunCommand {
         }
         if (run.period() != null) {
             terminal.printLine("Period: %s, %s".formatted(run.period(), run.runType()));
+        }
+        if (run.hold() != null) {
+            terminal.printLine(HoldTexts.describeHold(run.hold()));
         }
         if (!run.corrects().isEmpty()) {
             terminal.printLine("Corrects: " + String.join(", ", run.corrects()));

@@ -3,9 +3,11 @@ package dev.payoutdb.cli.pay;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.payoutdb.cli.support.ClientCommand;
 import dev.payoutdb.cli.support.ExitCodes;
+import dev.payoutdb.cli.support.HoldTexts;
 import dev.payoutdb.cli.support.LocalClusterAccess;
 import dev.payoutdb.cli.support.PendingFile;
 import dev.payoutdb.cli.support.Progress;
@@ -15,8 +17,12 @@ import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException;
+import dev.payoutdb.client.Result;
+import dev.payoutdb.client.model.Hold;
+import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.PayoutValidator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +50,7 @@ public final class PayCommand extends ClientCommand {
     private static final int PREVIEW_ROW_COUNT = 10;
 
     private final RouterDelay routerDelay = new RouterDelay();
+    private volatile boolean hasHeldRows;
 
     @Parameters(paramLabel = "FILE")
     private Path path;
@@ -104,6 +112,14 @@ public final class PayCommand extends ClientCommand {
         checkUsage(
                 options.correctedRunIds.isEmpty() || options.payRun != null,
                 "--corrects needs --pay-run, with a new ID for the correction");
+        checkUsage(
+                options.payRun != null || (options.releaseAt == null && options.payDate == null),
+                "--release-at and --pay-date need --pay-run");
+        try {
+            PaySchedules.parseSchedule(options.releaseAt, Objects.toString(options.payDate, null));
+        } catch (InvalidPayoutException error) {
+            checkUsage(false, requireNonNull(error.getMessage()));
+        }
         checkUsage(options.runType == null || options.period != null, "--run-type needs --period");
         checkUsage(waitTimeoutSeconds >= 0, "--wait-timeout must be at least 0");
         List<String> runIds = Streams.concat(
@@ -194,6 +210,9 @@ public final class PayCommand extends ClientCommand {
             if (stopCause == null && problems.getCount() == 0) {
                 namedRuns.closeCorrectedRuns();
             }
+            if (hasHeldRows && options.payRun != null) {
+                printHold(client, options.payRun);
+            }
             return waits && problems.getCount() == 0
                     ? awaitSettlement(payroll, problems, results)
                     : printResults(payroll, problems, results, stopCause);
@@ -216,9 +235,7 @@ public final class PayCommand extends ClientCommand {
         try (Progress progress = getTerminal().startProgress("Paying", payroll.getRowCount())) {
             // The batches share no session, so a forced failover cannot invalidate a token.
             PayrollSender sender = new PayrollSender(
-                    rows -> client.openSession()
-                            .submitPayouts(
-                                    rows.stream().map(payroll::createRequest).toList()),
+                    rows -> submitRows(client, Lists.transform(rows, payroll::createRequest)),
                     results,
                     getRetryTimeout(),
                     retrier.receiptLogWait(),
@@ -233,6 +250,31 @@ public final class PayCommand extends ClientCommand {
                     payroll.getRowCount());
             return stopCause;
         }
+    }
+
+    private List<Result> submitRows(PayoutdbClient client, List<PayoutRequest> requests) {
+        List<Result> results = client.openSession().submitPayouts(List.copyOf(requests));
+        if (results.stream()
+                .anyMatch(
+                        result -> result.error() == null && result.getOrThrow().holdReason() != null)) {
+            hasHeldRows = true;
+        }
+        return results;
+    }
+
+    /** The rows are committed, so a failure here must not change the exit code. */
+    private void printHold(PayoutdbClient client, String payRunId) {
+        Hold hold;
+        try {
+            hold = client.openSession().openPayRun(payRunId).getPartialSummary().hold();
+        } catch (PayoutdbException _) {
+            hold = null;
+        }
+        getTerminal()
+                .printNote("note: "
+                        + (hold == null
+                                ? "The run is held. See payoutdb pay-run show."
+                                : HoldTexts.describeHold(hold)));
     }
 
     private int printResults(Payroll payroll, RowProblems problems, RowResults results, @Nullable Problem stopCause)

@@ -196,7 +196,9 @@ final class Payroll implements Closeable {
                         ? CsvCells.removeTextMarker(replaces)
                         : replaces,
                 options.payRun,
-                request.split());
+                request.split(),
+                options.releaseAt,
+                options.payDate);
     }
 
     boolean hasReplayOnlyRows() {

@@ -40,6 +40,21 @@ final class PayrollOptions {
     RunType runType;
 
     @Option(
+            names = "--release-at",
+            paramLabel = "TIME",
+            description =
+                    "Hold the run until this time, as in 2027-01-29T09:00-05:00. Without an offset, it is in the employer's time zone.")
+    @Nullable
+    String releaseAt;
+
+    @Option(
+            names = "--pay-date",
+            paramLabel = "DATE",
+            description = "Hold the run until this banking day begins in the employer's time zone, as in 2027-01-29.")
+    @Nullable
+    LocalDate payDate;
+
+    @Option(
             names = "--dry-run",
             description =
                     "Validate, and show the first rows and the totals. If a cluster is named, also ask it for findings.")

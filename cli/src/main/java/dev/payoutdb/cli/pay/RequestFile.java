@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +122,12 @@ final class RequestFile implements Closeable {
                             metadata.isEmpty() ? null : metadata,
                             Strings.emptyToNull(request.getReplaces()))
                     .withPayRunId(Strings.emptyToNull(submission.payRunId()))
-                    .withSplit(Strings.emptyToNull(submission.split()));
+                    .withSplit(Strings.emptyToNull(submission.split()))
+                    .withSchedule(
+                            Strings.emptyToNull(request.getSchedule().getReleaseAt()),
+                            request.getSchedule().getPayDate().isEmpty()
+                                    ? null
+                                    : LocalDate.parse(request.getSchedule().getPayDate()));
         }
     }
 

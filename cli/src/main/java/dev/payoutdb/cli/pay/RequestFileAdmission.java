@@ -13,6 +13,7 @@ import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.Employers;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,19 @@ record RequestFileAdmission(PayoutdbClient client, boolean allowsRepeatedWages) 
         PayFileClient file;
     }
 
-    /** The requests of one employer and pay run, which is empty for those without one. */
-    record Group(String employer, String payRunId) {}
+    /** The requests of one employer, date and pay run, which is empty for those without one. */
+    record Group(
+            String employer,
+            String payRunId,
+            @Nullable String releaseAt,
+            @Nullable LocalDate payDate) {}
 
     static Group getGroup(PayoutRequest request) {
-        return new Group(Employers.parseEmployer(request.idempotencyKey()), Strings.nullToEmpty(request.payRunId()));
+        return new Group(
+                Employers.parseEmployer(request.idempotencyKey()),
+                Strings.nullToEmpty(request.payRunId()),
+                request.releaseAt(),
+                request.payDate());
     }
 
     /** Returns the first finding of each group that is refused. */

@@ -73,6 +73,7 @@ class RangeScanTest {
                 null,
                 null,
                 null,
+                null,
                 List.of(node),
                 List.of(),
                 List.of());

@@ -1,5 +1,6 @@
 package dev.payoutdb.client.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,12 @@ public record Employer(
         String employer,
         long version,
         @Nullable String displayName,
+        String timeZone,
+        String bankingCalendar,
+        EmployerSettings.ClosedDayPolicy closedDayPolicy,
+        @Nullable List<ControlTotal.Amount> approvalThresholds,
         @Nullable String updatedBy) {
     public EmployerSettings getSettings() {
-        return new EmployerSettings(displayName);
+        return new EmployerSettings(displayName, timeZone, bankingCalendar, closedDayPolicy, approvalThresholds);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param fullyPaid whether every line is paid, itself or through a replacement in this run, and none has an open conflict
  * @param controlTotal {@code verified}, or {@code none} if a file had none, so that {@code fullyPaid} covers only the rows that it had
  * @param corrects the cancelled runs that this run corrects
+ * @param hold null if no file of the run was ever held
  * @param payoutCount all payouts, replacements included
  * @param replacedElsewhereCount the payouts whose replacement is not in this run
  * @param withdrawnCount the payouts that were cancelled on request or written off
@@ -36,6 +37,7 @@ public record PayRun(
         @Nullable PayPeriod period,
         @Nullable RunType runType,
         List<String> corrects,
+        @Nullable Hold hold,
         long payoutCount,
         long replacementCount,
         long replacedElsewhereCount,

@@ -3,6 +3,7 @@ package dev.payoutdb.client.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowedActions as of this read, because they can change without a new version
  * @param reissueRefusal why a payout that may be replaced may not be reissued
  * @param rejection set if the bank has rejected a request with this payout, and has no receipt for it
+ * @param holdReason {@code schedule} or {@code approval} while the payout is held, and otherwise null
  */
 public record Payout(
         String idempotencyKey,
@@ -58,7 +60,10 @@ public record Payout(
         WageStatus wageStatus,
         List<PayoutAction> allowedActions,
         @Nullable String reissueRefusal,
-        @Nullable Rejection rejection) {
+        @Nullable Rejection rejection,
+        @Nullable String releaseAt,
+        @Nullable LocalDate payDate,
+        @Nullable String holdReason) {
     public Payout {
         allowedActions = allowedActions == null ? List.of() : List.copyOf(allowedActions);
     }

@@ -18,6 +18,7 @@ public record Shard(
         @Nullable Long payoutsAtRisk,
         @Nullable Long payoutCount,
         @Nullable Long pendingCount,
+        @Nullable Long heldCount,
         @Nullable Long uncertainCount,
         @Nullable Long unresolvedCount,
         @Nullable Long lateReceiptCount,

@@ -15,12 +15,15 @@ import com.fasterxml.jackson.core.io.ContentReference;
 import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.json.ByteSourceJsonBootstrapper;
 import com.fasterxml.jackson.core.util.BufferRecycler;
+import com.google.common.base.Strings;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.OriginTag;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.MetadataEntry;
+import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutRequest;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -57,7 +60,8 @@ public final class PayoutJson {
             "reference",
             "metadata",
             "replaces");
-    private static final List<String> LABEL_FIELDS = List.of("pay_run_id", "split");
+    private static final List<String> LABEL_FIELDS =
+            List.of("pay_run_id", "split", PaySchedules.RELEASE_AT, PaySchedules.PAY_DATE);
     private static final List<String> DESTINATION_FIELDS = List.of("routing_number", "account_number", "holder_name");
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
     /** Bounds the memory that one request takes before it is validated. */
@@ -107,29 +111,37 @@ public final class PayoutJson {
         return request.toBuilder().setOrigin(origin[0]).build();
     }
 
-    /** As {@link #readRequest(JsonParser, String)}, for a client's request, which may also have a {@code pay_run_id} and a {@code split}. */
+    /** As {@link #readRequest(JsonParser, String)}, for a client's request, which may also have a {@code pay_run_id}, a {@code split} and a schedule. */
     public static PayoutSubmission readSubmission(JsonParser parser, @Nullable String headerKey, String submittedBy)
             throws IOException, InvalidPayoutException {
-        String[] labels = {"", ""};
+        @Nullable String[] labels = new String[LABEL_FIELDS.size()];
         PayoutRequest request = readValue(parser, headerKey, false, (name, _) -> {
             int labelIndex = LABEL_FIELDS.indexOf(name);
             if (labelIndex < 0) {
                 throw createUnknownFieldError("", name);
             }
-            if (!labels[labelIndex].isEmpty()) {
+            if (labels[labelIndex] != null) {
                 throw new InvalidPayoutException(name, "appears twice");
             }
             if (parser.currentToken() != JsonToken.VALUE_NULL) {
-                labels[labelIndex] = readString(parser, "", name);
+                String value = readString(parser, "", name);
+                labels[labelIndex] = value;
                 if (labelIndex == 0) {
-                    PayoutValidator.validatePayRunId(labels[0]);
-                } else {
-                    PayoutValidator.validateSplit(labels[1]);
+                    PayoutValidator.validatePayRunId(value);
+                } else if (labelIndex == 1) {
+                    PayoutValidator.validateSplit(value);
                 }
             }
         });
         PayoutValidator.validate(request);
-        return new PayoutSubmission(request, labels[0], submittedBy, labels[1]);
+        PaySchedule schedule = PaySchedules.parseSchedule(labels[2], labels[3]);
+        return new PayoutSubmission(
+                PaySchedules.isDated(schedule)
+                        ? request.toBuilder().setSchedule(schedule).build()
+                        : request,
+                Strings.nullToEmpty(labels[0]),
+                submittedBy,
+                Strings.nullToEmpty(labels[1]));
     }
 
     /**

@@ -53,6 +53,7 @@ public final class Reissues {
         return Protos.parse(PayoutRequest.parser(), original.getBody()).toBuilder()
                 .setIdempotencyKey(deriveKey(originalKey))
                 .setReplaces(originalKey)
+                .clearSchedule()
                 // A body or a row that comes from the bank's receipt may have the code in lower case.
                 .setCurrency(Ascii.toUpperCase(original.getEvidence().getCurrency()))
                 .build();

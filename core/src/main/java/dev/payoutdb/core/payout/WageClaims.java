@@ -15,12 +15,17 @@ public final class WageClaims {
     public static final int PAGE_ROW_COUNT = 250;
 
     private static final int DESTINATION_HASH_BYTES = 12;
+    private static final int SUFFIX_LENGTH = 4;
 
     private WageClaims() {}
 
     public static WageClaim create(PayoutRequest request, String split) {
-        return WageClaim.newBuilder()
-                .setIdempotencyKey(request.getIdempotencyKey())
+        WageClaim.Builder claim = WageClaim.newBuilder();
+        if (request.hasSchedule()) {
+            claim.setSchedule(request.getSchedule());
+        }
+        return claim.setIdempotencyKey(request.getIdempotencyKey())
+                .setAccountNumberSuffix(getSuffix(request.getDestination().getAccountNumber()))
                 .setAccountId(request.getAccountId())
                 .setSplit(split)
                 .setAmountMinor(request.getAmountMinor())
@@ -33,6 +38,14 @@ public final class WageClaims {
                         .asLong())
                 .setReplaces(request.getReplaces())
                 .build();
+    }
+
+    /** Of a number that has no more than four characters, it returns none. */
+    private static String getSuffix(String accountNumber) {
+        int length = accountNumber.length();
+        return accountNumber.codePointCount(0, length) <= SUFFIX_LENGTH
+                ? ""
+                : accountNumber.substring(accountNumber.offsetByCodePoints(length, -SUFFIX_LENGTH));
     }
 
     /** An IBAN names its bank, so its routing number is left out. So are the leading zeros, which spreadsheets drop. */
@@ -63,6 +76,7 @@ public final class WageClaims {
     public static boolean matchesAdmitted(WageClaim row, WageClaim admitted) {
         return row.getAccountId().equals(admitted.getAccountId())
                 && hasEqualAmount(row, admitted)
+                && row.getSchedule().equals(admitted.getSchedule())
                 && row.getDestinationHash().equals(admitted.getDestinationHash())
                 && (row.getReplaces().equals(admitted.getReplaces())
                         || (row.getReplaces().isEmpty() && admitted.getIsMatched()));

@@ -38,6 +38,7 @@ final class NodeMetrics {
         metrics.addPrimaryGauge("payouts.at.risk", PrimaryStatus::getPayoutsAtRisk);
         metrics.addPrimaryGauge("payouts.pending", PrimaryStatus::getPendingCount);
         metrics.addPrimaryGauge("oldest.due.age.seconds", status -> status.getOldestDueAgeMs() / 1e3);
+        metrics.addPrimaryGauge("payouts.held", PrimaryStatus::getHeldCount);
         metrics.addPrimaryGauge("payouts.uncertain", PrimaryStatus::getUncertainCount);
         metrics.addPrimaryGauge("payouts.unresolved", PrimaryStatus::getUnresolvedCount);
         metrics.addPrimaryGauge("late.receipts", PrimaryStatus::getLateReceiptCount);

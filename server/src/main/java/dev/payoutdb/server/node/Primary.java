@@ -38,6 +38,7 @@ import dev.payoutdb.server.node.outbox.BatchMonitor;
 import dev.payoutdb.server.node.outbox.GatewayFence;
 import dev.payoutdb.server.node.outbox.OutageGuard;
 import dev.payoutdb.server.node.outbox.Outbox;
+import dev.payoutdb.server.node.payfiles.HoldFollower;
 import dev.payoutdb.server.node.payfiles.PayFileService;
 import dev.payoutdb.server.node.payfiles.WageServer;
 import dev.payoutdb.server.node.reconciliation.BodyRecovery;
@@ -102,6 +103,7 @@ final class Primary implements NodeRole, WitnessRetention {
     private final PayRunHandler payRuns;
     private final PayFileService payFiles;
     private final WageServer wages;
+    private final HoldFollower holdFollower;
     private final OperatorActions actions;
     private final OpenAdminRequests adminRequests;
 
@@ -165,6 +167,7 @@ final class Primary implements NodeRole, WitnessRetention {
         payFiles = new PayFileService(context, scope, commitLog, appender, switchover::isDraining);
         writes.setPaymentCheck(payFiles::isClaimedByOther);
         wages = new WageServer(context, scope, commitLog, writes);
+        holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
         actions = new OperatorActions(state, commitLog);
         adminRequests = new OpenAdminRequests(context, scope);
     }
@@ -203,6 +206,7 @@ final class Primary implements NodeRole, WitnessRetention {
         salvager.start();
         automaticSwitchovers.startReturnChecks();
         payFiles.start();
+        holdFollower.start();
     }
 
     private void onResultAppended() {
@@ -322,7 +326,14 @@ final class Primary implements NodeRole, WitnessRetention {
             case SWITCHOVER_REQUEST -> automaticSwitchovers.receiveRequest(peer, envelope.getSwitchoverRequest());
             case GRANT_REPORT -> batches.receiveGrantReport(peer, envelope.getGrantReport());
             case RECEIPT_NOTICE -> runIf(canConfirmEpoch(), () -> reconciler.receiveNotice(peer, envelope));
-            case WAGE_QUERY -> runIf(isCommitting(), () -> wages.receiveQuery(peer, envelope));
+            case WAGE_QUERY ->
+                runIf(isCommitting(), () -> {
+                    if (envelope.getWageQuery().hasHolds()) {
+                        payFiles.receiveHoldQuery(peer, envelope);
+                    } else {
+                        wages.receiveQuery(peer, envelope);
+                    }
+                });
             case CLAIM_SCAN -> runIf(isCommitting(), () -> claimScans.receive(peer, envelope));
             case ADMIN_REQUEST -> {
                 return isCommitting() && receiveAdminRequest(peer, envelope);
@@ -535,6 +546,7 @@ final class Primary implements NodeRole, WitnessRetention {
                         header.getPayoutCount() - followers.getReport(standby).getReceivedPayoutCount()))
                 .setLacksStandbyReport(followers.getReport(standby).equals(FollowerReport.getDefaultInstance()))
                 .setPendingCount(header.getPendingCount())
+                .setHeldCount(header.getHeldCount())
                 .setUncertainCount(header.getUncertainCount())
                 .setUnresolvedCount(header.getUnresolvedCount())
                 .setLateReceiptCount(header.getLateReceiptCount())

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -39,6 +40,9 @@ final class ConflictFields {
         PayoutRequest original = Protos.parse(PayoutRequest.parser(), existing.getBody());
         if (!request.getDestination().equals(original.getDestination())) {
             return "destination";
+        }
+        if (!request.getSchedule().equals(original.getSchedule())) {
+            return PaySchedules.getFieldName(request.hasSchedule() ? request.getSchedule() : original.getSchedule());
         }
         if (request.hasReference() != original.hasReference()
                 || !request.getReference().equals(original.getReference())) {

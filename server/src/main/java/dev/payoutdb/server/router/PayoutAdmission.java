@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
@@ -45,11 +46,15 @@ final class PayoutAdmission {
             @Nullable WriteAdmission admission,
             @Nullable RouterError refusal) {}
 
+    private static final RouterError RUN_REQUIRED =
+            RouterError.create(ErrorCode.INVALID_REQUEST, PaySchedules.RUN_REQUIRED, "pay_run_id");
+
     private final Environment environment;
     private final ControlClient control;
     private final WriteDispatcher writes;
     private final String employer;
     private final int homeShard;
+    private final boolean areReissues;
     private final List<Verdict> verdicts;
     private final SequencedMap<String, List<Integer>> indexesByRun = new LinkedHashMap<>();
 
@@ -60,10 +65,12 @@ final class PayoutAdmission {
             WriteDispatcher writes,
             List<PayoutSubmission> payouts,
             boolean allowsRepeatedWages,
+            boolean areReissues,
             Consumer<List<Verdict>> callback) {
         String firstEmployer = getEmployer(payouts.getFirst());
         if (payouts.stream().allMatch(payout -> getEmployer(payout).equals(firstEmployer))) {
-            new PayoutAdmission(environment, control, writes, payouts).start(allowsRepeatedWages, callback);
+            new PayoutAdmission(environment, control, writes, payouts, areReissues)
+                    .start(allowsRepeatedWages, callback);
             return;
         }
         Map<String, List<Integer>> indexesByEmployer = IntStream.range(0, payouts.size())
@@ -72,7 +79,7 @@ final class PayoutAdmission {
                         index -> getEmployer(payouts.get(index)), TreeMap::new, Collectors.toList()));
         Map<Integer, Verdict> merged = new TreeMap<>();
         for (List<Integer> indexes : indexesByEmployer.values()) {
-            new PayoutAdmission(environment, control, writes, Lists.transform(indexes, payouts::get))
+            new PayoutAdmission(environment, control, writes, Lists.transform(indexes, payouts::get), areReissues)
                     .start(allowsRepeatedWages, verdicts -> {
                         Streams.forEachPair(indexes.stream(), verdicts.stream(), merged::put);
                         if (merged.size() == payouts.size()) {
@@ -86,9 +93,17 @@ final class PayoutAdmission {
         return Employers.parseEmployer(payout.request().getIdempotencyKey());
     }
 
-    /** @param payouts are all of one employer */
+    /**
+     * @param payouts are all of one employer
+     * @param areReissues whether the router has derived them from stored payouts, so that they need no approval
+     */
     private PayoutAdmission(
-            Environment environment, ControlClient control, WriteDispatcher writes, List<PayoutSubmission> payouts) {
+            Environment environment,
+            ControlClient control,
+            WriteDispatcher writes,
+            List<PayoutSubmission> payouts,
+            boolean areReissues) {
+        this.areReissues = areReissues;
         this.environment = environment;
         this.control = control;
         this.writes = writes;
@@ -96,7 +111,10 @@ final class PayoutAdmission {
         homeShard = environment.getTopology().getShardMap().getHomeShard(employer);
         verdicts = new ArrayList<>(payouts.size());
         for (PayoutSubmission payout : payouts) {
-            RouterError refusal = findCreationRefusal(payout.request());
+            RouterError refusal =
+                    payout.request().hasSchedule() && payout.payRunId().isEmpty()
+                            ? RUN_REQUIRED
+                            : findCreationRefusal(payout.request());
             if (refusal == null && !payout.payRunId().isEmpty()) {
                 indexesByRun
                         .computeIfAbsent(payout.payRunId(), _ -> new ArrayList<>())
@@ -170,6 +188,11 @@ final class PayoutAdmission {
             refuseAll(createUnavailable(reply.getError().getMessage()));
             return;
         }
+        for (int index = 0; reply.getRequiresPayRun() && !areReissues && index < verdicts.size(); index++) {
+            if (verdicts.get(index).submission().payRunId().isEmpty()) {
+                refuse(index, RUN_REQUIRED);
+            }
+        }
         Iterator<RunAdmission> runs = reply.getAdmissionsList().iterator();
         indexesByRun.values().forEach(indexes -> applyVerdict(runs.next(), indexes, reply.getEpoch()));
     }
@@ -184,11 +207,14 @@ final class PayoutAdmission {
             String replaces = run.getReplacesByIndexOrDefault(rowIndex, "");
             verdicts.set(
                     indexes.get(rowIndex),
-                    new Verdict(replaces.isEmpty() ? payout : payout.withReplaces(replaces), admission, null));
+                    new Verdict(
+                            replaces.isEmpty() ? payout : payout.withReplaces(replaces),
+                            addHold(admission, run, rowIndex),
+                            null));
         }
         if (run.getRefusedIndexesCount() > 0) {
             RouterError refusal = run.hasError()
-                    ? createUnavailable(run.getError().getMessage())
+                    ? convertError(run.getError())
                     : RouterError.createFileRefusal(
                             run.getRefusedFile(),
                             "No new payout of this request and pay run was stored, because the run has findings. %s If these are new wages, send allow_repeated_wages, or declare the run's whole file and confirm it."
@@ -198,6 +224,27 @@ final class PayoutAdmission {
                                                     : "They have expired."));
             run.getRefusedIndexesList().forEach(rowIndex -> refuse(indexes.get(rowIndex), refusal));
         }
+    }
+
+    private static WriteAdmission addHold(WriteAdmission admission, RunAdmission run, int rowIndex) {
+        return !run.containsHoldsByIndex(rowIndex)
+                ? admission
+                : admission.toBuilder()
+                        .setHold(run.getHoldsByIndexOrThrow(rowIndex))
+                        .setIsAmendment(run.getAmendmentIndexesList().contains(rowIndex))
+                        .build();
+    }
+
+    private RouterError convertError(PayFileReply.Error error) {
+        if (error.getCode() == PayFileReply.Error.Code.SHARD_UNAVAILABLE) {
+            return createUnavailable(error.getMessage());
+        }
+        return RouterError.create(
+                error.getCode() == PayFileReply.Error.Code.INVALID_REQUEST
+                        ? ErrorCode.INVALID_REQUEST
+                        : ErrorCode.PRECONDITION_FAILED,
+                error.getMessage(),
+                error.getField());
     }
 
     private RouterError createUnavailable(String cause) {

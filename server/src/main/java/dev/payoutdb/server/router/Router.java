@@ -115,16 +115,32 @@ public final class Router {
             boolean allowsRepeatedWages,
             SessionToken token,
             Consumer<BatchResponse<WrittenPayout>> callback) {
+        submitPayouts(payouts, allowsRepeatedWages, false, token, callback);
+    }
+
+    /** As {@link #submitPayouts}, for requests that repeat stored payouts. An approval threshold does not apply to them again. */
+    public void submitReissues(
+            List<PayoutSubmission> reissues, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
+        submitPayouts(reissues, false, true, token, callback);
+    }
+
+    private void submitPayouts(
+            List<PayoutSubmission> payouts,
+            boolean allowsRepeatedWages,
+            boolean areReissues,
+            SessionToken token,
+            Consumer<BatchResponse<WrittenPayout>> callback) {
         checkBatchSize(payouts.size());
         long timeoutMs = environment.getSetting(Setting.WRITE_TIMEOUT_MS);
         long startMs = environment.loop().monotonicMillis();
         BatchWrite write = new BatchWrite(
                 environment, writes, this::createRead, token, payouts.size(), callback.andThen(this::recordShards));
-        PayoutAdmission.admitPayouts(environment, control, writes, payouts, allowsRepeatedWages, verdicts -> {
-            long elapsedMs = environment.loop().monotonicMillis() - startMs;
-            // An admission that has timed out must leave time for the payouts without a run.
-            write.start(verdicts, Math.max(timeoutMs - elapsedMs, Math.ceilDiv(timeoutMs, 4)));
-        });
+        PayoutAdmission.admitPayouts(
+                environment, control, writes, payouts, allowsRepeatedWages, areReissues, verdicts -> {
+                    long elapsedMs = environment.loop().monotonicMillis() - startMs;
+                    // An admission that has timed out must leave time for the payouts without a run.
+                    write.start(verdicts, Math.max(timeoutMs - elapsedMs, Math.ceilDiv(timeoutMs, 4)));
+                });
     }
 
     private void recordShards(BatchResponse<WrittenPayout> response) {

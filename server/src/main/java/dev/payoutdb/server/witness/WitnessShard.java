@@ -316,6 +316,7 @@ final class WitnessShard {
                 .setIncarnation(incarnation)
                 .setStoreId(getStoreId())
                 .setRound(append.getRound())
+                .setWallClockMs(environment.loop().currentTimeMillis())
                 .setSpace(capacity.computeSpace())
                 .setUsedCapacityPercent(capacity.computeUsedPercent());
         if (append.getGrant().getEpoch() >= getPromise().getEpoch()

@@ -186,6 +186,7 @@ final class PayoutAudit {
             case PENDING ->
                 verify(
                         payout.getGapStatus() == GapStatus.UNRESOLVED
+                                || payout.getIsHeld()
                                 || (payout.getRejection().getAlone()
                                         && cluster.getBank()
                                                 .isUnacceptable(

@@ -82,11 +82,14 @@ final class ReplicaAudit {
         List<String> pendingKeys = findKeys(listing, PayoutState.PENDING);
         verifyEqual(
                 nodeName,
-                state.scanPending(0, Integer.MAX_VALUE).stream()
+                state.scanPendingOrHeld(0, Integer.MAX_VALUE).stream()
                         .map(IndexEntry::idempotencyKey)
                         .toList(),
                 pendingKeys);
-        verifyEqual(nodeName, state.getHeader().getPendingCount(), (long) pendingKeys.size());
+        long heldCount =
+                listing.payouts().stream().filter(StoredPayout::getIsHeld).count();
+        verifyEqual(nodeName, state.getHeader().getHeldCount(), heldCount);
+        verifyEqual(nodeName, state.getHeader().getPendingCount(), pendingKeys.size() - heldCount);
         verifyEqual(nodeName, state.getHeader().getUncertainCount(), (long)
                 findKeys(listing, PayoutState.UNCERTAIN).size());
         verifyEqual(nodeName, state.getHeader().getPayoutCount(), (long)

@@ -261,6 +261,7 @@ public final class ReadChecker {
                 .clearShardActions()
                 .clearReissueRefusal()
                 .clearPayRunCancelled()
+                .clearIsHeld()
                 .clearBatchPosition()
                 .clearWithheldBody()
                 .clearRefusalCount()

@@ -55,7 +55,11 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public long currentTimeMillis() {
-        return START_WALL_CLOCK_MS + world.scheduler().getNowMs() + wallClockOffsetMs;
+        return getTrueTimeMs(world) + wallClockOffsetMs;
+    }
+
+    public static long getTrueTimeMs(World world) {
+        return START_WALL_CLOCK_MS + world.scheduler().getNowMs();
     }
 
     @Override
@@ -145,6 +149,11 @@ public final class SimulatedEventLoop implements EventLoop {
         while (!diskStuck && !stuckWork.isEmpty()) {
             scheduleWork(world.random().nextLong(maxBlockingNanos), stuckWork.remove());
         }
+    }
+
+    /** Returns how far this clock is ahead of the true time. */
+    public long getWallClockOffsetMs() {
+        return wallClockOffsetMs;
     }
 
     public void stepWallClock(long stepMs) {

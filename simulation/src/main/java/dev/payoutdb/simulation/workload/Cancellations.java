@@ -133,6 +133,11 @@ public final class Cancellations {
         });
     }
 
+    /** Records that an amendment may cancel the payout. */
+    public void allowCancellation(String idempotencyKey) {
+        requestedNames.add(idempotencyKey);
+    }
+
     /** From now on, a lost cancellation must hold too. The outbox may be resumed only after {@link #repeatLostOrders}. */
     public void includeLostOrders() {
         repeatsLostOrders = true;

@@ -7,6 +7,7 @@ import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
+import dev.payoutdb.core.proto.EmployerSettings;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileFinding;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
@@ -84,6 +85,7 @@ public final class PayFileClient {
     private final PayFileRequest.Seal.Builder seal = PayFileRequest.Seal.newBuilder();
     private int pageRowCount = WageClaims.PAGE_ROW_COUNT;
     private int submittedRowCount;
+    private EmployerSettings employerSettings = EmployerSettings.getDefaultInstance();
     private PayFileId fileId = PayFileId.getDefaultInstance();
 
     public PayFileClient(Clients clients, Operator operator, PayFile file) {
@@ -112,6 +114,12 @@ public final class PayFileClient {
         return this;
     }
 
+    @CanIgnoreReturnValue
+    public PayFileClient setEmployerSettings(EmployerSettings settings) {
+        employerSettings = settings;
+        return this;
+    }
+
     /** The client is killed once it has submitted this many rows. */
     @CanIgnoreReturnValue
     public PayFileClient killAfterRows(int rowCount) {
@@ -130,7 +138,9 @@ public final class PayFileClient {
             declareFile(onUploaded, onFailed);
         } else {
             send(
-                    PayFileRequest.newBuilder().setPutEmployer(PayFileRequest.EmployerUpdate.getDefaultInstance()),
+                    PayFileRequest.newBuilder()
+                            .setPutEmployer(
+                                    PayFileRequest.EmployerUpdate.newBuilder().setSettings(employerSettings)),
                     onFailed,
                     _ -> declareFile(onUploaded, onFailed));
         }

@@ -10,7 +10,6 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.PayoutState;
-import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.Result;
@@ -27,7 +26,6 @@ import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Files during an outage, a failover and a data loss of the home shard. */
@@ -318,29 +316,5 @@ class PayFileRecoveryTest extends PayFileScenario {
         assertFindings(tryPay(declareRun("retry"), BOB), Kind.REPEATED_WAGE);
         pay(declareRun("january"), BOB);
         assertPaymentCount(1, BOB);
-    }
-
-    /** From now on, only the home shard's primary and the witnesses get that shard's records. */
-    private void startLosingHomeRecords(long seed) {
-        startPayroll(seed, new ClusterConfig().setOneRegionWitnesses());
-        network.dropPackets(
-                packet -> packet.isReplication() && packet.envelope().getShard() == HOME_SHARD);
-    }
-
-    /** Forces a failover of the home shard alone, to witnesses that lack its last records. */
-    private void recoverHomeShard() {
-        cluster.runFor(1_000);
-        Machine target = cluster.getNodes(HOME_SHARD).get(1);
-        network.dropPackets(packet -> packet.envelope().getShard() == HOME_SHARD
-                && Stream.of(packet.source(), packet.destination())
-                        .anyMatch(name ->
-                                getMachine(name).getSpec().witnessGroup().equals(ClusterConfig.MAIN_WITNESS_GROUP)
-                                        && getMachine(name).getSpec().kind() == ProcessKind.WITNESS));
-        cluster.getPrimary(HOME_SHARD).destroy();
-        cluster.runFor(3_000);
-        operator.forceFailover(target, ClusterConfig.SPARE_WITNESS_GROUP);
-        runUntil("the forced epoch starts", () -> cluster.getModel(HOME_SHARD).getEpoch() > 1);
-        runUntil("the bank holds no request", bank::isSettled);
-        confirmAndSignOff(HOME_SHARD);
     }
 }

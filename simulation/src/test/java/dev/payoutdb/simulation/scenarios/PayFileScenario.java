@@ -23,6 +23,7 @@ import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.workload.Cancellations;
 import dev.payoutdb.simulation.workload.PayFileClient;
@@ -32,6 +33,7 @@ import dev.payoutdb.simulation.workload.WageAudit;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The steps of a payroll on two shards. Ann's account is on the home shard, and Bob's and Cyd's are on the other. */
 abstract class PayFileScenario extends ForcedScenario {
@@ -237,5 +239,29 @@ abstract class PayFileScenario extends ForcedScenario {
                                 .getValue()
                                 .isForced()));
         confirmAndSignOff();
+    }
+
+    /** From now on, only the home shard's primary and the witnesses get that shard's records. */
+    void startLosingHomeRecords(long seed) {
+        startPayroll(seed, new ClusterConfig().setOneRegionWitnesses());
+        network.dropPackets(
+                packet -> packet.isReplication() && packet.envelope().getShard() == HOME_SHARD);
+    }
+
+    /** Forces a failover of the home shard alone, to witnesses that lack its last records. */
+    void recoverHomeShard() {
+        cluster.runFor(1_000);
+        Machine target = cluster.getNodes(HOME_SHARD).get(1);
+        network.dropPackets(packet -> packet.envelope().getShard() == HOME_SHARD
+                && Stream.of(packet.source(), packet.destination())
+                        .anyMatch(name ->
+                                getMachine(name).getSpec().witnessGroup().equals(ClusterConfig.MAIN_WITNESS_GROUP)
+                                        && getMachine(name).getSpec().kind() == ProcessKind.WITNESS));
+        cluster.getPrimary(HOME_SHARD).destroy();
+        cluster.runFor(3_000);
+        operator.forceFailover(target, ClusterConfig.SPARE_WITNESS_GROUP);
+        runUntil("the forced epoch starts", () -> cluster.getModel(HOME_SHARD).getEpoch() > 1);
+        runUntil("the bank holds no request", bank::isSettled);
+        confirmAndSignOff(HOME_SHARD);
     }
 }

@@ -1,5 +1,7 @@
 package dev.payoutdb.testbed.chaos;
 
+import com.google.common.collect.Sets;
+import dev.payoutdb.server.security.Role;
 import dev.payoutdb.testbed.cluster.ClusterException;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.cluster.Polling;
@@ -11,6 +13,7 @@ import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
 import dev.payoutdb.testbed.history.History;
 import dev.payoutdb.testbed.history.HistoryChecker;
+import dev.payoutdb.testbed.history.HoldRecorder;
 import dev.payoutdb.testbed.history.KeySpace;
 import dev.payoutdb.testbed.history.PayRunRecorder;
 import dev.payoutdb.testbed.history.Verdict;
@@ -71,11 +74,13 @@ public final class ChaosRun {
     /** Leaves the history in {@code history.bin} in the cluster's directory. */
     public ChaosReport run() throws IOException {
         api.updateProviderSettings(Map.of("decline_probability", 0.02));
+        String holdToken = cluster.addCredential("chaos-clerk", Role.CLIENT, List.of(HoldRecorder.EMPLOYER));
         try (LoadGenerator generator = new LoadGenerator(
                         endpoints,
                         new History(new KeySpace(options.seed(), 0, options.hasLargePayouts())),
                         LoadGenerator.Options.DEFAULT);
-                PayRunRecorder payRuns = new PayRunRecorder(endpoints)) {
+                PayRunRecorder payRuns = new PayRunRecorder(endpoints);
+                HoldRecorder holds = new HoldRecorder(endpoints, holdToken)) {
             Load load = generator.start(createProfile(generator.getShardMap().shardCount()));
             try {
                 injectFaults(generator);
@@ -90,9 +95,11 @@ public final class ChaosRun {
             Verdict verdict = null;
             try {
                 payRuns.stopTraffic();
+                holds.stopTraffic();
                 log.accept("Checking " + payRuns.describeTraffic());
-                verdict = payRuns.extendVerdict(
-                        new HistoryChecker(api, payRuns.getSubmittedKeys()).check(generator.getHistory()));
+                verdict = holds.extendVerdict(payRuns.extendVerdict(
+                        new HistoryChecker(api, Sets.union(payRuns.getSubmittedKeys(), holds.getSubmittedKeys()))
+                                .check(generator.getHistory())));
                 countLedgers(rows);
                 countUncertainPayouts(rows);
             } catch (UncheckedIOException | CompletionException e) {

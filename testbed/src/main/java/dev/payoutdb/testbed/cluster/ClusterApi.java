@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A minimal client of a JSON API with a bearer token: a router's or the provider's. It never retries a POST. */
 public final class ClusterApi {
@@ -56,15 +57,20 @@ public final class ClusterApi {
     /** Returns the items of every page of a list. */
     public List<JsonNode> listAll(String path) {
         List<JsonNode> items = new ArrayList<>();
+        forEachItem(path, items::add);
+        return items;
+    }
+
+    /** As {@link #listAll}, with one page in memory. */
+    public void forEachItem(String path, Consumer<JsonNode> consumer) {
         String firstPage = path + (path.contains("?") ? "&" : "?") + "limit=10000";
         JsonNode page = get(firstPage).requireSuccess();
-        page.required("data").forEach(items::add);
+        page.required("data").forEach(consumer);
         while (page.hasNonNull("next_cursor")) {
             String cursor = URLEncoder.encode(page.required("next_cursor").asText(), StandardCharsets.UTF_8);
             page = get(firstPage + "&cursor=" + cursor).requireSuccess();
-            page.required("data").forEach(items::add);
+            page.required("data").forEach(consumer);
         }
-        return items;
     }
 
     private Reply sendJson(String method, String path, Object body) {

@@ -2,13 +2,18 @@ package dev.payoutdb.testbed.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.payoutdb.server.security.CredentialFile;
+import dev.payoutdb.server.security.ProcessSecrets;
+import dev.payoutdb.server.security.Role;
 import dev.payoutdb.testbed.cluster.OsProcess.Signal;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.NetworkFaults.Partition;
 import dev.payoutdb.testbed.proxy.NetworkFaults.ReplicationLimit;
 import dev.payoutdb.testbed.proxy.NetworkFaults.SlowLink;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +76,26 @@ public final class LocalCluster implements AutoCloseable {
     public ClusterApi createOperatorApi(String site) {
         ClusterFile file = getClusterFile();
         return new ClusterApi(file.getApiUrl(site), file.operatorToken());
+    }
+
+    /** Adds a credential, and returns its token once every router accepts it. */
+    public String addCredential(String name, Role role, List<String> employers) throws IOException {
+        ClusterFile file = getClusterFile();
+        List<CredentialFile> credentialFiles = file.processes().stream()
+                .filter(process -> process.kind().equals("router"))
+                .map(router ->
+                        new CredentialFile(ProcessSecrets.locate(getDirectory().resolve("secrets"), router.name())
+                                .getCredentialFile()))
+                .toList();
+        String token = CredentialFile.addToAll(credentialFiles, name, role, employers);
+        file.apiUrls()
+                .values()
+                .forEach(url -> Polling.waitUntil(
+                        "the new credential at " + url,
+                        Duration.ofSeconds(30),
+                        Duration.ofMillis(100),
+                        () -> new ClusterApi(url, token).get("/v1/credential").status() == 200));
+        return token;
     }
 
     public ClusterApi createProviderApi() {

@@ -166,7 +166,7 @@ public final class PayRunRecorder implements AutoCloseable {
                 Hashing.farmHashFingerprint64().hashUnencodedChars(key).asLong() >>> 10);
     }
 
-    private static Map<String, Object> createRequest(String payRunId, String key) {
+    static Map<String, Object> createRequest(String payRunId, String key) {
         return Map.of(
                 "idempotency_key",
                 key,

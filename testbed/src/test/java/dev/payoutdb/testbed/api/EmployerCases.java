@@ -61,6 +61,11 @@ abstract class EmployerCases {
     }
 
     private ContractClient addCredential(String name, Role role, String... employers) throws IOException {
+        return addCredential(api, name, role, employers);
+    }
+
+    static ContractClient addCredential(ApiFixture api, String name, Role role, String... employers)
+            throws IOException {
         CredentialFile file = new CredentialFile(
                 ProcessSecrets.locate(api.cluster.getDirectory().resolve("secrets"), "router-west")
                         .getCredentialFile());
@@ -70,13 +75,13 @@ abstract class EmployerCases {
         return client;
     }
 
-    private static JsonNode submitPayouts(ContractClient client, List<ObjectNode> payouts, String... headers) {
+    static JsonNode submitPayouts(ContractClient client, List<ObjectNode> payouts, String... headers) {
         return client.post("/v1/payout-batches", Map.of("payouts", payouts), headers)
                 .expectStatus(200)
                 .get("results");
     }
 
-    private static void awaitPaid(ContractClient client, String payRunId) {
+    static void awaitPaid(ContractClient client, String payRunId) {
         ApiFixture.awaitCluster()
                 .until(() -> client.getJson("/v1/pay-runs/" + payRunId)
                         .get("fully_paid")
@@ -121,6 +126,9 @@ abstract class EmployerCases {
                 entry("listPayRuns", new Call("", "?pay_time_since=2020-01-01T00:00:00Z", Map.of())),
                 entry("getPayRun", new Call(ids.run())),
                 entry("listPayRunPayouts", new Call(ids.run())),
+                entry("listHeldPayRuns", new Call("")),
+                entry("listHeldRows", new Call(ids.run())),
+                entry("approvePayRun", new Call(ids.run(), Map.of("digest", "d", "reason", "test"))),
                 entry("getManifest", new Call(ids.run())),
                 entry("lookUpManifestKeys", new Call(ids.run(), keys)),
                 entry("countDerivedKeys", new Call(ids.run())),

@@ -98,6 +98,14 @@ class HttpApiIT {
     }
 
     @Nested
+    @Order(3)
+    class Holds extends HoldCases {
+        Holds() {
+            super(api);
+        }
+    }
+
+    @Nested
     @Order(4)
     class Operators extends OperatorCases {
         Operators() {

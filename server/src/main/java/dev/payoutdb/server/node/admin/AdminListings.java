@@ -285,7 +285,7 @@ public final class AdminListings {
             // A lost change makes a payout owed again, or a cancelled one unreplaced. The reader may have skipped its
             // earlier entries.
             sharedPosition = Stream.of(
-                            state.scanPending(0, 1),
+                            state.scanPendingOrHeld(0, 1),
                             state.scanAwaitingReceipt(0, 1),
                             state.scanFailed(0, 1),
                             state.getHistoryIndexes().scanState(PayoutState.CANCELLED, 0, 1))
@@ -302,7 +302,7 @@ public final class AdminListings {
         List<List<IndexEntry>> pages = plan.indexes().stream()
                 .map(index -> switch (index) {
                     case POSITIONS -> state.scanPositions(afterPosition, throughPosition, limit);
-                    case PENDING -> state.scanPending(afterPosition, limit);
+                    case PENDING -> state.scanPendingOrHeld(afterPosition, limit);
                     case AWAITING_RECEIPT -> state.scanAwaitingReceipt(afterPosition, limit);
                     case FAILED -> state.scanFailed(afterPosition, limit);
                     case CONFLICTS -> state.scanConflicts(afterPosition, limit);

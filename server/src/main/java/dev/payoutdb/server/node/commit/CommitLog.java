@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.HoldRelease;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
@@ -117,6 +118,16 @@ public final class CommitLog implements StateListener {
         return epoch.matchesToken(point) && point.getPosition() <= endPosition;
     }
 
+    /** As {@link WitnessQuorum#getWitnessTimeMs}. */
+    public long getWitnessTimeMs() {
+        return quorum.getWitnessTimeMs();
+    }
+
+    /** Returns the time that one wrong clock cannot delay: the second latest of those of the witnesses and of this node. */
+    public long getEstimatedTimeMs() {
+        return Math.clamp(context.getWallClockMs(), quorum.getWitnessTimeMs(), quorum.getLatestWitnessTimeMs());
+    }
+
     public CommitTimes getCommitTimes() {
         return commitTimes;
     }
@@ -169,6 +180,11 @@ public final class CommitLog implements StateListener {
     }
 
     private int countChangedPayouts(LogRecord record) {
+        if (record.hasHoldRelease()) {
+            return record.getHoldRelease().getPartsList().stream()
+                    .mapToInt(HoldRelease.Part::getIdempotencyKeysCount)
+                    .sum();
+        }
         if (!record.hasOutcome()) {
             return record.getBatch().getIdempotencyKeysCount();
         }

@@ -67,6 +67,7 @@ public final class WitnessLink {
     private long refusedAtMs = ShardContext.NEVER_MS;
 
     private long lastReplyAtMs;
+    private long wallClockMs;
     private boolean hasReplied;
     private boolean fenced;
 
@@ -95,6 +96,11 @@ public final class WitnessLink {
 
     public boolean isReachable() {
         return hasReplied && !isSilent();
+    }
+
+    /** Returns the witness's time at its last reply, or 0 if it is unreachable. */
+    long getWallClockMs() {
+        return isReachable() ? wallClockMs : 0;
     }
 
     private boolean isSilent() {
@@ -283,6 +289,9 @@ public final class WitnessLink {
         if (reply.getIncarnation() != incarnation && sequence < lastReplySequence) {
             // A late reply of a replaced incarnation must not displace its successor.
             return false;
+        }
+        if (sequence >= lastReplySequence) {
+            wallClockMs = reply.getWallClockMs();
         }
         lastReplySequence = Math.max(lastReplySequence, sequence);
         hasReplied = true;

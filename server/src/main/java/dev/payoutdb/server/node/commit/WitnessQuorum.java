@@ -262,6 +262,16 @@ public final class WitnessQuorum {
         return completedHeartbeat;
     }
 
+    /** Returns the latest time that the clocks of two witnesses have reached, or 0. One wrong clock cannot advance it. */
+    public long getWitnessTimeMs() {
+        return getQuorumValue(WitnessLink::getWallClockMs);
+    }
+
+    /** Returns the time of the fastest witness clock, or 0. */
+    public long getLatestWitnessTimeMs() {
+        return links.stream().mapToLong(WitnessLink::getWallClockMs).max().orElse(0);
+    }
+
     /** Returns the time since a heartbeat last completed. */
     public long getSilenceMs() {
         return context.getMonotonicMs() - lastHeartbeatAtMs;

@@ -83,7 +83,7 @@ final class SendQueue implements StateListener {
 
     @Override
     public void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {
-        if (!PayoutRules.isSendable(payout)) {
+        if (!PayoutRules.isSendable(payout) || state.isHeld(payout)) {
             return;
         }
         settledPosition = Math.min(settledPosition, payout.getCommitPosition() - 1);
@@ -113,7 +113,7 @@ final class SendQueue implements StateListener {
         }
         settledPosition = oldest.getFirst().position() - 1;
         return OptionalLong.of(
-                state.getPayoutView(oldest.getFirst().idempotencyKey()).getCreatedAtMs());
+                state.getDueTimeMs(state.getPayoutView(oldest.getFirst().idempotencyKey())));
     }
 
     private void addIsolated(StoredPayoutOrBuilder payout) {

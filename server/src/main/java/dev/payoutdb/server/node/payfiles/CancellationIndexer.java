@@ -43,6 +43,7 @@ final class CancellationIndexer {
     /** Calls {@code onIndexed} in the task that completes the index. */
     void cancelRun(String payRunId, Attribution requester, Runnable onIndexed) {
         book.updateRun(payRunId, run -> run.setCancelledBy(run.hasCancelledBy() ? run.getCancelledBy() : requester));
+        homes.holds.cancelRun(payRunId, requester);
         indexRun(payRunId, onIndexed);
     }
 

@@ -69,7 +69,7 @@ final class ClaimIndex {
         return read(
                 key,
                 claim -> book.isAdmitted(claim)
-                        ? wallClockMs.getAsLong() - book.getFile(claim).getReleasedAtMs() <= RETENTION_MS
+                        ? wallClockMs.getAsLong() - FileHold.getPlannedTimeMs(book.getFile(claim)) <= RETENTION_MS
                         : isTentative.test(claim));
     }
 

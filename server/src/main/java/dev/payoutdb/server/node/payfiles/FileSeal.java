@@ -89,6 +89,7 @@ final class FileSeal {
         private StoredPayFile file = StoredPayFile.getDefaultInstance();
         private StoredRunFiles run = StoredRunFiles.getDefaultInstance();
         private boolean hasAccountClaims;
+        private final FileHold hold = new FileHold(home, book.getFile(fileNumber));
 
         @Override
         public StoredPayFile getFile() {
@@ -103,6 +104,11 @@ final class FileSeal {
         @Override
         public boolean hasAccountClaims() {
             return hasAccountClaims;
+        }
+
+        @Override
+        public FileHold getHold() {
+            return hold;
         }
 
         @Override
@@ -140,7 +146,21 @@ final class FileSeal {
         }
 
         private void queueNextPage() {
-            pages.readNextPage(rows -> queueStep(rows.size(), () -> matchPage(rows)));
+            pages.readNextPage(rows -> queueStep(rows.size(), () -> {
+                if (tally.getRowCount() == 0
+                        && !rows.isEmpty()
+                        && rows.getFirst().hasSchedule()) {
+                    hold.resolveSchedule(
+                            rows.getFirst().getSchedule(),
+                            () -> queueStep(rows.size(), () -> {
+                                file = book.putFile(
+                                        book.getFile(fileNumber).toBuilder().setReleaseAtMs(hold.getReleaseAtMs()));
+                                matchPage(rows);
+                            }));
+                } else {
+                    matchPage(rows);
+                }
+            }));
         }
 
         private void matchPage(List<WageClaim> rows) {
@@ -180,6 +200,7 @@ final class FileSeal {
             }
             askShards(questions, () -> {
                 tally.addPage(fileNumber, checks);
+                hold.addPage(checks);
                 if (tally.getRowCount() < file.getRowCount()) {
                     queueNextPage();
                 } else {
@@ -221,6 +242,11 @@ final class FileSeal {
                 fail(Code.PRECONDITION_FAILED, "control_total", mismatch.get());
                 return;
             }
+            Optional<FileHold.Refusal> refusal = hold.findRefusal();
+            if (refusal.isPresent()) {
+                fail(refusal.get().code(), refusal.get().field(), refusal.get().message());
+                return;
+            }
             StoredPayFile.Builder result = book.getFile(fileNumber).toBuilder();
             tally.writeResult(result, run);
             boolean isConfirmed = !result.getConfirmation().isEmpty()
@@ -237,6 +263,7 @@ final class FileSeal {
             } else {
                 result.setState(State.ADMITTED).setReleasedAtMs(home.context().getWallClockMs());
                 book.updateRun(declared.getPayRunId(), changed -> tally.addToRun(result, changed));
+                hold.holdIfNeeded(result);
             }
             finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
             if (result.getState() == State.ADMITTED) {

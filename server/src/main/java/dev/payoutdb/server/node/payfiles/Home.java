@@ -53,6 +53,10 @@ final class Home {
         return homes.shards;
     }
 
+    Holds holds() {
+        return homes.holds;
+    }
+
     Homes homes() {
         return homes;
     }

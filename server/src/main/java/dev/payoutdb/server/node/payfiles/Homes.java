@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.StoredHomeShard;
+import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -22,15 +24,17 @@ final class Homes {
     final HomeRows rows;
     final WageClient shards;
     final WageImport wageImport;
+    final Holds holds;
     final PayFileBook.Cache cache = new PayFileBook.Cache();
     final RunningSeals.Table seals = new RunningSeals.Table();
     final Map<String, List<Runnable>> indexWaitersByRun = new HashMap<>();
 
-    Homes(ShardContext context, Scope scope, HomeRows rows) {
+    Homes(ShardContext context, Scope scope, CommitLog commitLog, HomeRows rows, BooleanSupplier maySeal) {
         this.context = context;
         this.rows = rows;
         shards = new WageClient(context, scope);
         wageImport = new WageImport(this);
+        holds = new Holds(this, scope, commitLog, maySeal);
     }
 
     boolean isHome(String employer) {

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.PayFileFindings;
 import dev.payoutdb.core.proto.PayFileId;
 import dev.payoutdb.core.proto.PayFilePage;
 import dev.payoutdb.core.proto.PayPeriod;
+import dev.payoutdb.core.proto.PayoutHold;
 import dev.payoutdb.core.proto.StoredEmployer;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
@@ -188,6 +189,11 @@ final class PayFileBook {
                         .filter(StoredRunFiles::hasPeriod)
                         .findFirst()
                         .map(StoredRunFiles::getPeriod);
+    }
+
+    /** Returns the hold of an admitted claim, which has the ID 0 if there is none. */
+    PayoutHold getHold(WageClaim claim) {
+        return claim.hasHold() ? claim.getHold() : getFile(claim).getHold();
     }
 
     boolean isAdmitted(WageClaim claim) {

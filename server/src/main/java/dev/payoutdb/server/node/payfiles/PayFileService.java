@@ -6,6 +6,7 @@ import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Blocker;
+import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.PayFileId;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
@@ -15,6 +16,7 @@ import dev.payoutdb.core.proto.PayFileRequest.FindingListing;
 import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.server.node.admin.AdminResults;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -67,7 +69,7 @@ public final class PayFileService {
                 () -> commitLog.acceptsWrites()
                         && !isDraining.getAsBoolean()
                         && context.getState().permits(ShardOperation.READ_ROWS));
-        homes = new Homes(context, scope, rows);
+        homes = new Homes(context, scope, commitLog, rows, this::maySeal);
         employers = new EmployerRegistry(homes);
         paymentClaims = new PaymentClaims(homes, commitLog, appender);
         rebuild = new HomeRebuild(homes, scope);
@@ -83,6 +85,11 @@ public final class PayFileService {
         rows.queueTask(1, rebuild::startIfHome);
         rows.queueTask(1, () -> paymentClaims.rebuildClaims(scope));
         new FileExpiry(homes, scope).start();
+        homes.holds.start();
+    }
+
+    public void receiveHoldQuery(String peer, Envelope envelope) {
+        homes.holds.getServer().receiveQuery(peer, envelope);
     }
 
     private boolean maySeal() {
@@ -115,7 +122,10 @@ public final class PayFileService {
             } else {
                 refuseSeal.run();
             }
-        } else if (request.hasListEmployers() || request.hasListRuns() || request.hasGetEmployer()) {
+        } else if (request.hasListEmployers()
+                || request.hasListRuns()
+                || request.hasGetEmployer()
+                || request.hasListHeldRuns()) {
             commitLog.confirmEpoch(
                     () -> rows.queueTask(WageClaims.PAGE_ROW_COUNT, () -> answerListing(request, reply)));
         } else if (!homes.isHome(request.getEmployer())) {
@@ -123,6 +133,7 @@ public final class PayFileService {
                     .build());
         } else {
             int rowCount = request.getCountKeys().getIdempotencyKeysCount()
+                    + request.getListHeldRows().getLimit()
                     + request.getUpload().getPagesCount() * WageClaims.PAGE_ROW_COUNT / 10;
             rows.queueTask(rowCount, () -> {
                 Home home = homes.getHome(request.getEmployer());
@@ -130,7 +141,11 @@ public final class PayFileService {
                     refuseUnknownEmployer(request, reply);
                 } else if (request.hasAdmit()) {
                     admitRuns(home, request.getAdmit(), reply, refuseSeal);
-                } else if ((request.hasCreate() || request.hasSeal()) && !maySeal()) {
+                } else if ((request.hasCreate()
+                                || request.hasSeal()
+                                || request.hasApprove()
+                                || request.hasListHeldRows())
+                        && !maySeal()) {
                     refuseSeal.run();
                 } else {
                     performRequest(home, request, reply);
@@ -150,6 +165,8 @@ public final class PayFileService {
         PayFileReply.Builder content;
         if (request.hasListEmployers()) {
             content = employers.listEmployers(request.getListEmployers());
+        } else if (request.hasListHeldRuns()) {
+            content = HeldRows.listRuns(homes.holds.getBook(), request.getEmployer(), request.getListHeldRuns());
         } else if (request.hasListRuns()) {
             content = PayTimeIndex.listRuns(homes, request.getEmployer(), request.getListRuns());
         } else {
@@ -184,6 +201,14 @@ public final class PayFileService {
         }
         if (request.hasCreate()) {
             replyAfterCommit.accept(declaredFiles.createFile(request.getCreate()));
+            return;
+        }
+        if (request.hasApprove() || request.hasListHeldRows()) {
+            PayFileReply.Builder content = request.hasApprove()
+                    ? homes.holds.approveRun(request.getApprove())
+                    : HeldRows.listRows(home, request.getListHeldRows());
+            // A deposed primary may lack a later file or cancellation.
+            rows.awaitCommit(() -> commitLog.confirmEpoch(() -> reply.accept(content.build())));
             return;
         }
         if (request.hasCountKeys()) {
@@ -222,9 +247,11 @@ public final class PayFileService {
     }
 
     private void admitRuns(Home home, PayFileRequest.Admission request, Consumer<PayFileReply> reply, Runnable refuse) {
+        PayFileReply.Builder content = PayFileReply.newBuilder()
+                .setRequiresPayRun(home.book().getEmployer().getSettings().hasApprovalThresholds());
         if (request.getRunsCount() == 0) {
             // Payouts without a run need only their employer.
-            rows.awaitCommit(() -> reply.accept(PayFileReply.getDefaultInstance()));
+            rows.awaitCommit(() -> reply.accept(content.build()));
             return;
         }
         Map<Integer, Optional<RunAdmission>> verdicts = new TreeMap<>();
@@ -238,8 +265,7 @@ public final class PayFileService {
                 if (verdicts.values().stream().anyMatch(Optional::isEmpty)) {
                     refuse.run();
                 } else {
-                    reply.accept(PayFileReply.newBuilder()
-                            .addAllAdmissions(verdicts.values().stream()
+                    reply.accept(content.addAllAdmissions(verdicts.values().stream()
                                     .map(Optional::orElseThrow)
                                     .toList())
                             .setEpoch(commitLog.getEpoch())
@@ -260,7 +286,13 @@ public final class PayFileService {
         }
         Home home = homes.getHomeOf(payRunId);
         Runnable sendReply = () -> {
-            reply.getPayRunBuilder().setFiles(home.book().getAppliedRun(payRunId));
+            StoredRunFiles files = home.book().getAppliedRun(payRunId);
+            reply.getPayRunBuilder().setFiles(files);
+            if (files.getHasHold()) {
+                reply.getPayRunBuilder()
+                        .setHold(HoldBook.createView(
+                                payRunId, homes.holds.getBook().getAppliedHold(payRunId)));
+            }
             onComplete.accept(reply.setApplied(context.getState().getApplied()));
         };
         if (request.hasCancel()) {

@@ -8,12 +8,12 @@ import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.StoredRunHold;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageQuery.Lookup;
 import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
 import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.core.proto.WageReply.Wage;
-import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Candidates;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import dev.payoutdb.server.node.payfiles.Corrections.Match;
@@ -46,6 +46,8 @@ final class RowCheck {
         /** Returns whether some claims are indexed by their account. */
         boolean hasAccountClaims();
 
+        FileHold getHold();
+
         /** Reports that a row may be the same wage, or has the same key, as a claim of another file that is being compared. */
         void reportOverlap(WageClaim tentative);
     }
@@ -70,6 +72,9 @@ final class RowCheck {
     private Set<String> chainKeys = Set.of();
 
     private Set<String> exemptRunIds = Set.of();
+    /** The held row of the same run that this row replaces, with its hold. */
+    private @Nullable WageClaim amended;
+
     private boolean isKnown;
     private boolean isInRun;
     private boolean isDeclaredInRun;
@@ -83,6 +88,7 @@ final class RowCheck {
         this.rowIndex = rowIndex;
         this.row = row;
         claim = row.toBuilder()
+                .clearAccountNumberSuffix()
                 .setFileNumber(attempt.getFile().getId().getNumber())
                 .setAttempt(attempt.getFile().getAttempt())
                 .build();
@@ -150,15 +156,19 @@ final class RowCheck {
         if (match == null) {
             // The account's shard refuses an invalid replacement by itself.
             chainKeys.add(row.getReplaces());
+            boolean isValid = result.getFound() && result.getRefusal().isEmpty();
+            if (!result.getFound() || chain.getLast().hasHold()) {
+                findAmendedRow();
+            }
             claim = claim.toBuilder()
-                    .setIsRejected(!result.getFound() || !result.getRefusal().isEmpty())
+                    .setIsAmendment(amended != null)
+                    .setIsRejected(!isValid && amended == null)
                     .setOriginalPayRunId(chain.isEmpty() ? "" : chain.getFirst().getPayRunId())
                     .build();
             exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
             exemptRunIds.remove("");
             findRivalCorrections(row.getReplaces());
-            if (!claim.getIsRejected()
-                    && book.getRun(chain.getLast().getPayRunId()).hasCancelledBy()) {
+            if (isValid && book.getRun(chain.getLast().getPayRunId()).hasCancelledBy()) {
                 Wage last = chain.getLast();
                 setOriginal(
                         index.streamRunClaims(
@@ -187,6 +197,24 @@ final class RowCheck {
                     result.getUnlinkedPayout().getClaim(),
                     "",
                     "That payout was rebuilt from the bank's receipt, and may have paid this wage. Pay its file again under its own ID, which sends nothing.");
+        }
+    }
+
+    /** A row that replaces a held one of its run amends it, whether or not that one has a payout yet. */
+    private void findAmendedRow() {
+        String payRunId = getDeclaration().getPayRunId();
+        StoredRunHold hold = home.holds().getBook().getHold(payRunId, book.getRun(payRunId));
+        WageClaim held = index.streamRunClaims(index.readManifest(row.getReplaces()), payRunId)
+                .filter(other -> other.getAccountId().equals(row.getAccountId())
+                        && hold.getOpenIdsList().contains(book.getHold(other).getId()))
+                .findFirst()
+                .orElse(null);
+        if (held == null) {
+            return;
+        }
+        amended = held.toBuilder().setHold(book.getHold(held)).build();
+        if (hold.getAmendedKeysList().contains(row.getReplaces())) {
+            addFinding(Kind.TOO_LATE, held, payRunId, "Another row has amended it. Put that row's key into replaces.");
         }
     }
 
@@ -290,6 +318,9 @@ final class RowCheck {
                     .setFileNumber(claim.getFileNumber())
                     .setAttempt(claim.getAttempt())
                     .build();
+            if (book.getHold(admitted.get()).getId() != 0) {
+                claim = claim.toBuilder().setHold(book.getHold(admitted.get())).build();
+            }
             if (isInRun && !isRepeatedKey && addsDeclaredKey()) {
                 index.addPermanent(manifest, claim);
             }
@@ -457,7 +488,8 @@ final class RowCheck {
                 .filter(other -> !isWaived
                         || (!book.isAdmitted(other)
                                 && !book.getFile(other).getDeclaration().getAllowRepeatedWages()))
-                .filter(other -> CollisionRules.isRepeatedWage(book, claim, other, isInWindow(other))
+                .filter(other -> CollisionRules.isRepeatedWage(
+                                book, claim, other, attempt.getHold().isInWindow(other))
                         || followsLossOfRow(other)));
         return isWaived ? List.of() : repeated;
     }
@@ -477,13 +509,6 @@ final class RowCheck {
                                         .orElse(Long.MAX_VALUE))
                 && (getDeclaration().getPayRunId().isEmpty()
                         || !getDeclaration().getPayRunId().equals(book.getPayRunId(other)));
-    }
-
-    private boolean isInWindow(WageClaim other) {
-        long ageMs = book.isAdmitted(other)
-                ? home.context().getWallClockMs() - book.getFile(other).getReleasedAtMs()
-                : 0;
-        return Math.max(0, ageMs) < home.context().getSetting(Setting.DUPLICATE_WINDOW_MS);
     }
 
     private boolean isUnansweredCancellation(WageClaim other) {
@@ -579,6 +604,10 @@ final class RowCheck {
 
     WageClaim getRow() {
         return row;
+    }
+
+    Optional<WageClaim> getAmendedRow() {
+        return Optional.ofNullable(amended);
     }
 
     List<Collision> getCollisions() {

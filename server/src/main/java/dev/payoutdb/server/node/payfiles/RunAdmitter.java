@@ -92,6 +92,12 @@ final class RunAdmitter {
         } else {
             result.putReplacesByIndex(index, replaces);
         }
+        if (admitted.isPresent() && book.getHold(admitted.get()).getId() != 0) {
+            result.putHoldsByIndex(index, book.getHold(admitted.get()));
+            if (admitted.get().getIsAmendment()) {
+                result.addAmendmentIndexes(index);
+            }
+        }
         return admitted.isPresent();
     }
 
@@ -126,8 +132,8 @@ final class RunAdmitter {
             PayFileReplies.listFindings(book, refused, FindingCursor.getDefaultInstance(), 1)
                     .getFindingsList()
                     .forEach(result::setFirstFinding);
-        } else if (file.getKnownRowCount() + file.getCorrectionCount() > 0) {
-            // This file, or a concurrent one, may have admitted rows as corrections.
+        } else if (file.hasHold() || file.getKnownRowCount() + file.getCorrectionCount() > 0) {
+            // This file, or a concurrent one, may have held rows, or admitted them as corrections.
             unknownIndexes.forEach(this::matchRow);
         }
         onCommitted.accept(Optional.of(buildResult()));

@@ -1,10 +1,14 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.payout.ReleaseTimes;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PayoutHold;
+import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.core.proto.StoredRunFiles;
@@ -17,6 +21,8 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,7 +37,7 @@ final class WageImport {
     /** The first {@code rules_version} under which every payout of a run is admitted. */
     private static final int FIRST_RULES_VERSION = 6;
 
-    private record Group(String employer, String payRunId, long timeBucket) {}
+    private record Group(String employer, String payRunId, long timeBucket, long holdId) {}
 
     private final ShardContext context;
     private final Homes homes;
@@ -76,7 +82,8 @@ final class WageImport {
     void findLostFile(PayoutScan scan, Consumer<Boolean> onComplete) {
         boolean[] isFound = {false};
         Consumer<List<Wage>> check = wages -> isFound[0] |= wages.stream()
-                .anyMatch(wage -> isUnknown(wage) && !isReplacementWithinRun(wage.getClaim(), wage.getPayRunId()));
+                .anyMatch(wage -> isUnknown(wage)
+                        && (wage.hasHold() || !isReplacementWithinRun(wage.getClaim(), wage.getPayRunId())));
         scanPayouts(scan, check, () -> onComplete.accept(isFound[0]));
     }
 
@@ -127,7 +134,8 @@ final class WageImport {
                         wage -> new Group(
                                 Employers.parseEmployer(wage.getClaim().getIdempotencyKey()),
                                 wage.getPayRunId(),
-                                wage.getCreatedAtMs() / TIME_BUCKET_MS),
+                                wage.getCreatedAtMs() / TIME_BUCKET_MS,
+                                wage.getHold().getId()),
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .forEach((group, members) -> addFile(homes.getHome(group.employer()), group.payRunId(), members));
@@ -143,7 +151,12 @@ final class WageImport {
         boolean isAdmitted = wage.getClaim().getDestinationHash().isEmpty()
                 ? manifest.live().stream().anyMatch(home.book()::isAdmitted)
                 : index.findAdmitted(manifest, wage.getClaim()).isPresent();
-        return !isAdmitted || (!wage.getPayRunId().isEmpty() && !isInRun);
+        return !isAdmitted
+                || (!wage.getPayRunId().isEmpty() && !isInRun)
+                || (wage.hasHold()
+                        && !HoldBook.hasId(
+                                homes.holds.getBook().getHold(wage.getPayRunId()),
+                                wage.getHold().getId()));
     }
 
     private static WageClaim locateClaim(PayFileBook book, Wage wage) {
@@ -188,8 +201,37 @@ final class WageImport {
                         .setIsControlled(run.getIsControlled()
                                 && wages.stream()
                                         .allMatch(wage -> wage.getClaim().getIsMatched())));
+        if (wages.getFirst().hasHold()) {
+            holdFile(book, book.getFile(fileNumber).toBuilder(), wages);
+        }
         claims.forEach(claim ->
                 addClaim(home, claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
+    }
+
+    /** The file keeps the hold in its payouts. Whatever the home shard had decided about it is lost, so it needs an approval. */
+    private void holdFile(PayFileBook book, StoredPayFile.Builder file, List<Wage> wages) {
+        PayoutHold hold = wages.getFirst().getHold();
+        file.setHold(hold).setReleaseAtMs(hold.getReleaseAtMs());
+        if (HoldBook.findRelease(
+                        homes.holds.getBook().getHold(file.getDeclaration().getPayRunId()), hold.getId())
+                .isEmpty()) {
+            Map<String, Long> amountsByCurrency = new TreeMap<>();
+            wages.forEach(wage -> amountsByCurrency.merge(
+                    wage.getClaim().getCurrency(), wage.getClaim().getAmountMinor(), LongMath::saturatedAdd));
+            homes.holds.holdFile(
+                    book,
+                    file,
+                    hold.getId(),
+                    new Holds.HeldFile(
+                            wages.getFirst().getClaim().getSchedule(),
+                            new ReleaseTimes.ReleaseTime(hold.getReleaseAtMs(), ""),
+                            true,
+                            wages.stream().map(Wage::getSubmittedBy).distinct().toList(),
+                            wages.size(),
+                            amountsByCurrency,
+                            List.of()));
+        }
+        book.putFile(file);
     }
 
     /** Such a payout is no row of the run's file, so a rerun of that file must not need its key. */

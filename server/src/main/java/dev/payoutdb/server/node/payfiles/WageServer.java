@@ -163,7 +163,7 @@ public final class WageServer {
         return DetachedReplacements.streamUnlinkedPayouts(state, accountId)
                 .filter(other -> original == null || !getLastKey(other).equals(getLastKey(original)))
                 .findFirst()
-                .map(WageServer::createWage);
+                .map(this::createWage);
     }
 
     private String getLastKey(StoredPayoutOrBuilder payout) {
@@ -191,7 +191,7 @@ public final class WageServer {
     }
 
     /** An unresolved payout has no body, and so no known destination. */
-    private static Wage createWage(StoredPayoutOrBuilder payout) {
+    private Wage createWage(StoredPayoutOrBuilder payout) {
         PayoutEvidence evidence = payout.getEvidence();
         PayoutRequest.Builder request = Protos.parse(PayoutRequest.parser(), payout.getBody()).toBuilder()
                 .setIdempotencyKey(evidence.getIdempotencyKey())
@@ -204,8 +204,11 @@ public final class WageServer {
                 : evidence.getSplit();
         WageClaim.Builder claim = WageClaims.create(request.build(), split).toBuilder()
                 .setIsMatched(!evidence.getReplaces().isEmpty());
-        return Wage.newBuilder()
-                .setClaim(request.hasDestination() ? claim : claim.clearDestinationHash())
+        Wage.Builder wage = Wage.newBuilder();
+        if (evidence.hasHold() && payout.getReceiptId().isEmpty() && state.isUnreleased(payout)) {
+            wage.setHold(evidence.getHold()).setSubmittedBy(evidence.getSubmittedBy());
+        }
+        return wage.setClaim(request.hasDestination() ? claim : claim.clearDestinationHash())
                 .setPayRunId(evidence.getPayRunId())
                 .setCreatedAtMs(payout.getCreatedAtMs())
                 .build();

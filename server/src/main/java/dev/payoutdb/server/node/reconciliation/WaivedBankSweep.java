@@ -49,7 +49,7 @@ final class WaivedBankSweep {
         // A batch's outcome moves a payout between the two indexes, so they are read together.
         List<IndexEntry> entries = IndexEntry.mergePages(
                 List.of(
-                        state.scanPending(afterPosition, PAGE_ENTRIES),
+                        state.scanPendingOrHeld(afterPosition, PAGE_ENTRIES),
                         state.scanAwaitingReceipt(afterPosition, PAGE_ENTRIES)),
                 Long.MAX_VALUE,
                 PAGE_ENTRIES);

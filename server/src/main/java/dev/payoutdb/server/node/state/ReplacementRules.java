@@ -7,6 +7,7 @@ import dev.payoutdb.core.lifecycle.WageRefusals;
 import dev.payoutdb.core.payout.FailureCodes;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.payout.Reissues;
+import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -20,7 +21,24 @@ import java.util.Optional;
 
 /** Decides whether a failed payout may be paid again. */
 public final class ReplacementRules {
+    /** The requester of the cancellation of a payout that an amendment replaces. */
+    public static final Attribution AMENDMENT = Attribution.newBuilder()
+            .setActor("payoutdb")
+            .setReason("An amendment replaces it.")
+            .build();
+
     private ReplacementRules() {}
+
+    /** Returns why only a payout of a pay run may replace {@code original}. Any other is sent at once, without the home shard's release. */
+    public static Optional<String> findHoldRefusal(StoredPayoutOrBuilder original) {
+        return original.getEvidence().hasHold()
+                        && original.getBatchPosition() == 0
+                        && original.getReceiptId().isEmpty()
+                ? Optional.of(
+                        "The payout %s was held and never sent, so its replacement needs a release too. Pay it under a new key, with this key in replaces and a pay_run_id (--pay-run)."
+                                .formatted(original.getEvidence().getIdempotencyKey()))
+                : Optional.empty();
+    }
 
     /** Returns why the new payout {@code replacementKey} may not replace {@code original}. */
     public static Optional<String> findRefusal(

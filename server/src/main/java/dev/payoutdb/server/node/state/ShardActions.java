@@ -18,7 +18,7 @@ final class ShardActions {
         if (isOrdinary(state, payout)) {
             return payout;
         }
-        StoredPayout.Builder shown = payout.toBuilder();
+        StoredPayout.Builder shown = payout.toBuilder().setIsHeld(state.isHeld(payout));
         addResolution(state, shown, PayoutState.PAID, PayoutAction.RESOLVE_AS_PAID);
         addResolution(state, shown, PayoutState.DECLINED, PayoutAction.RESOLVE_AS_DECLINED);
         addResolution(state, shown, PayoutState.CANCELLED, PayoutAction.RESOLVE_AS_CANCELLED);
@@ -39,6 +39,7 @@ final class ShardActions {
         return payout.getState() == PayoutState.PAID
                 || (payout.getState() == PayoutState.PENDING
                         && payout.getGapStatus() != GapStatus.UNRESOLVED
+                        && !state.isHeld(payout)
                         && !(state.getHeader().getOutboxPaused()
                                 && state.getLedgers().awaitsLostOrders()));
     }
@@ -53,7 +54,8 @@ final class ShardActions {
     private static Optional<String> findReissueRefusal(ShardState state, StoredPayout payout) {
         Optional<String> refusal =
                 Reissues.isUnresolvedReissue(payout) ? Optional.empty() : Reissues.findRefusal(payout);
-        return refusal.or(() -> ReplacementRules.findChainRefusal(
-                state, payout, Reissues.deriveKey(payout.getEvidence().getIdempotencyKey())));
+        return refusal.or(() -> ReplacementRules.findHoldRefusal(payout))
+                .or(() -> ReplacementRules.findChainRefusal(
+                        state, payout, Reissues.deriveKey(payout.getEvidence().getIdempotencyKey())));
     }
 }

@@ -438,9 +438,48 @@ public final class ShardState implements StateView {
         return tables.positions.scan(afterPosition, endPosition, limit);
     }
 
-    /** Returns the next pending payouts by commit position, and none only at the end. */
+    /** Returns the next pending payouts that are not held, by commit position, and none only at the end. */
     public List<IndexEntry> scanPending(long afterPosition, int limit) {
         return tables.pending.scan(afterPosition, limit);
+    }
+
+    /** Returns whether {@code payout} is pending, and its hold keeps it out of the outbox. */
+    public boolean isHeld(StoredPayoutOrBuilder payout) {
+        return tables.header.getHeldCount() > 0
+                && PayoutRules.isProvenUnsent(payout)
+                && payout.getEvidence().hasHold()
+                && isUnreleased(payout);
+    }
+
+    /** Returns whether {@code payout}, which has a hold, is after that hold's released position. */
+    public boolean isUnreleased(StoredPayoutOrBuilder payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        return payout.getCommitPosition()
+                > tables.payRuns
+                        .getHoldPart(evidence.getPayRunId(), evidence.getHold().getId())
+                        .getReleasedThroughPosition();
+    }
+
+    /** Returns when {@code payout}, which is not held, could first be sent. */
+    public long getDueTimeMs(StoredPayoutOrBuilder payout) {
+        PayoutEvidence evidence = payout.getEvidence();
+        return Math.max(
+                payout.getCreatedAtMs(),
+                evidence.hasHold()
+                        ? tables.payRuns
+                                .getHoldPart(
+                                        evidence.getPayRunId(),
+                                        evidence.getHold().getId())
+                                .getReleasedAtMs()
+                        : 0);
+    }
+
+    /** Returns the next payouts in the state pending, held or not, and none only at the end. */
+    public List<IndexEntry> scanPendingOrHeld(long afterPosition, int limit) {
+        return IndexEntry.mergePages(
+                List.of(scanPending(afterPosition, limit), tables.held.scan(afterPosition, limit)),
+                Long.MAX_VALUE,
+                limit);
     }
 
     /** Returns the next payouts for which a receipt may still appear, and none only at the end. */

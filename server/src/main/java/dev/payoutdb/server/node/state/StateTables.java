@@ -44,6 +44,10 @@ public final class StateTables {
 
     /** The keys of pending payouts, by commit position. */
     public final KeyIndex pending;
+    /** The keys of held payouts, by commit position. {@link #pending} omits them. */
+    public final KeyIndex held;
+    /** The pay runs of the holds that have a held payout, by the hold's ID. */
+    public final KeyIndex holds;
 
     /** The keys of payouts for which a receipt may still appear, by commit position. */
     public final KeyIndex awaitingReceipt;
@@ -152,6 +156,9 @@ public final class StateTables {
         tables.addAll(historyIndexes.getTables());
         home = new HomeTable(store);
         tables.add(home);
+        held = new KeyIndex(StateLayout.createKeyTable(store, StateLayout.HELD_PREFIX));
+        holds = new KeyIndex(StateLayout.createKeyTable(store, StateLayout.HOLD_PREFIX));
+        tables.addAll(List.of(held, holds));
         tables.addAll(manifests.getTables());
         tables.addAll(payRuns.getTables());
     }

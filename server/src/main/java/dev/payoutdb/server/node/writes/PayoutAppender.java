@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayRunAdoption;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PayoutHold;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.RecoveredBody;
@@ -94,6 +95,8 @@ public final class PayoutAppender implements StateListener {
                 : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey())
                         .or(() -> ReplacementRules.findPayRunRefusal(
                                 state, request.getIdempotencyKey(), submission.payRunId()))
+                        .or(() -> ReplacementRules.findHoldRefusal(original)
+                                .filter(_ -> submission.payRunId().isEmpty()))
                         .or(() -> findAmbiguousPayRun(submission, original));
     }
 
@@ -237,16 +240,24 @@ public final class PayoutAppender implements StateListener {
                 .map(OriginTag::format)
                 .orElse("");
         return appendPayout(
-                PayoutSubmission.createUnlabelled(request), receipt.getBody(), 0, forcedLedgerEpoch, origin);
+                PayoutSubmission.createUnlabelled(request), receipt.getBody(), 0, forcedLedgerEpoch, origin, null);
     }
 
     long appendPayout(
-            PayoutSubmission submission, ByteString body, long submissionId, long forcedLedgerEpoch, String origin) {
+            PayoutSubmission submission,
+            ByteString body,
+            long submissionId,
+            long forcedLedgerEpoch,
+            String origin,
+            @Nullable PayoutHold hold) {
         PayoutRequest request = submission.request();
+        PayoutEvidence.Builder evidence = PayoutEvidence.newBuilder();
+        if (hold != null) {
+            evidence.setHold(hold);
+        }
         long position = commitLog.append(
                 LogRecord.newBuilder()
-                        .setPayout(PayoutEvidence.newBuilder()
-                                .setIdempotencyKey(request.getIdempotencyKey())
+                        .setPayout(evidence.setIdempotencyKey(request.getIdempotencyKey())
                                 .setAccountId(request.getAccountId())
                                 .setAmountMinor(request.getAmountMinor())
                                 .setCurrency(request.getCurrency())

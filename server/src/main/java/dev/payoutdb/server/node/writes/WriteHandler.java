@@ -32,6 +32,7 @@ import dev.payoutdb.core.proto.WriteResult.Outcome;
 import dev.payoutdb.core.proto.WriteStatus;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ShownPayout;
@@ -238,6 +239,10 @@ public final class WriteHandler {
         if (isClaimedByOther.test(request)) {
             return recordRejection(writeId, createResult(Outcome.OTHER_EMPLOYER).build());
         }
+        if (write.getAdmission().getIsAmendment() && cancelAmendedPayout(request)) {
+            staleWritesByAccount.put(request.getAccountId(), request);
+            return STALE_CLAIM::toBuilder;
+        }
         Optional<String> replacementRefusal = appender.findReplacementRefusal(submission);
         if (replacementRefusal.isPresent()) {
             return recordRejection(
@@ -251,7 +256,13 @@ public final class WriteHandler {
             staleWritesByAccount.put(request.getAccountId(), request);
             return STALE_CLAIM::toBuilder;
         }
-        long position = appender.appendPayout(submission, write.getBody(), write.getSubmissionId(), 0, "");
+        long position = appender.appendPayout(
+                submission,
+                write.getBody(),
+                write.getSubmissionId(),
+                0,
+                "",
+                write.getAdmission().hasHold() ? write.getAdmission().getHold() : null);
         return () -> acknowledgePayout(key, position);
     }
 
@@ -271,6 +282,22 @@ public final class WriteHandler {
                                 .setCancelPayRunId(write.getPayRunId())));
             }
         }
+        return true;
+    }
+
+    /** Appends the cancellation of the payout that {@code amendment} replaces, if that is held. The router then repeats the write. */
+    private boolean cancelAmendedPayout(PayoutRequest amendment) {
+        StoredPayoutOrBuilder original = appender.findOriginal(amendment);
+        if (original == null
+                || !state.isHeld(original)
+                || !state.isCancellable(original)
+                || state.defersCancellations()) {
+            return false;
+        }
+        commitLog.append(LogRecord.newBuilder()
+                .setOperatorAction(OperatorAction.newBuilder()
+                        .setAttribution(ReplacementRules.AMENDMENT)
+                        .setCancelIdempotencyKey(amendment.getReplaces())));
         return true;
     }
 

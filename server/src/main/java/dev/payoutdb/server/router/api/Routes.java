@@ -23,6 +23,7 @@ import dev.payoutdb.server.router.api.operator.ChangeFeedEndpoint;
 import dev.payoutdb.server.router.api.operator.ClusterEndpoints;
 import dev.payoutdb.server.router.api.operator.EmployerEndpoints;
 import dev.payoutdb.server.router.api.operator.ExportEndpoints;
+import dev.payoutdb.server.router.api.operator.HoldEndpoints;
 import dev.payoutdb.server.router.api.operator.IncidentIndex;
 import dev.payoutdb.server.router.api.operator.IncidentPayRunEndpoint;
 import dev.payoutdb.server.router.api.operator.LedgerEndpoints;
@@ -76,6 +77,7 @@ final class Routes {
         table.addCancellationRoutes(new CancellationEndpoints(client, router));
         table.addReissueRoutes(new ReissueEndpoints(client, router));
         table.addPayRunRoutes(new PayRunEndpoints(client));
+        table.addHoldRoutes(new HoldEndpoints(client));
         table.addPayFileRoutes(new PayFileEndpoints(client));
         table.addEmployerRoutes(new EmployerEndpoints(client));
         table.addManifestRoutes(new ManifestEndpoints(client));
@@ -281,6 +283,12 @@ final class Routes {
         addGet("/v1/pay-runs/{pay_run_id}", CLIENT_READ, endpoints::getPayRun, PARTIAL);
         addPost("/v1/pay-runs/{pay_run_id}/cancel", CLIENT_WRITE, endpoints::cancelPayRun, "allow_unknown");
         addPost("/v1/pay-runs/{pay_run_id}/close", CLIENT_WRITE, endpoints::closePayRun);
+    }
+
+    private void addHoldRoutes(HoldEndpoints endpoints) {
+        addGet("/v1/held-pay-runs", CLIENT_READ, endpoints::listRuns, PARTIAL, CURSOR, LIMIT);
+        addGet("/v1/pay-runs/{pay_run_id}/held-rows", CLIENT_READ, endpoints::listRows, CURSOR, LIMIT);
+        addPost("/v1/pay-runs/{pay_run_id}/approve", Access.APPROVE, endpoints::approveRun);
     }
 
     private void addPayFileRoutes(PayFileEndpoints endpoints) {

@@ -41,6 +41,10 @@ final class RowKeys {
             case RECOVERED_BODY -> addPayoutKey.accept(record.getRecoveredBody().getIdempotencyKey());
             case PAY_RUN_SWEEP ->
                 record.getPayRunSweep().getIdempotencyKeysList().forEach(addPayoutKey);
+            case HOLD_RELEASE ->
+                record.getHoldRelease()
+                        .getPartsList()
+                        .forEach(part -> part.getIdempotencyKeysList().forEach(addPayoutKey));
             case PAY_RUN_ADOPTION ->
                 record.getPayRunAdoption().getIdempotencyKeysList().forEach(addPayoutKey);
             case PAYOUT_RETURN -> addPayoutKey.accept(record.getPayoutReturn().getIdempotencyKey());

@@ -392,6 +392,11 @@ abstract class ForwardingPayout implements StoredPayoutOrBuilder {
     }
 
     @Override
+    public boolean getIsHeld() {
+        return getRareFields().getIsHeld();
+    }
+
+    @Override
     public boolean hasRejection() {
         return getRareFields().hasRejection();
     }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.HoldPart;
 import dev.payoutdb.core.proto.PayRunClosure;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PositionIndexPage;
 import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.StoredPayRunOrBuilder;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
@@ -224,6 +226,29 @@ public final class PayRunTable {
         // The row is about to change, and its mutable form is read without decoding.
         PayRun run = payout.getPayRunId().isEmpty() ? null : openForUpdate(payout.getPayRunId());
         return run != null && run.row.hasCancelledBy() ? run.row.getCancelledBy() : null;
+    }
+
+    /** Returns this shard's part of a hold, which has no payout and no release if the run lacks it. */
+    public HoldPart getHoldPart(String payRunId, long holdId) {
+        PayRun dirty = runs.findDirty(payRunId);
+        StoredPayRunOrBuilder row = dirty != null ? dirty.row : runs.findClean(payRunId);
+        for (int index = 0; row != null && index < row.getHoldsCount(); index++) {
+            if (row.getHolds(index).getHoldId() == holdId) {
+                return row.getHolds(index);
+            }
+        }
+        return HoldPart.newBuilder().setHoldId(holdId).build();
+    }
+
+    public void putHoldPart(String payRunId, HoldPart part) {
+        StoredPayRun.Builder row = openForUpdate(payRunId).row;
+        for (int index = 0; index < row.getHoldsCount(); index++) {
+            if (row.getHolds(index).getHoldId() == part.getHoldId()) {
+                row.setHolds(index, part);
+                return;
+            }
+        }
+        row.addHolds(part);
     }
 
     public @Nullable StoredPayRun findPayRun(String payRunId) {

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state.rows;
 
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.HoldRelease;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredBatch;
@@ -68,6 +69,9 @@ public interface ShardRows {
     void markResentAfterBound(StoredPayoutOrBuilder current);
 
     void markResubmitted(StoredPayoutOrBuilder current);
+
+    /** Moves the held payouts of {@code release} to the pending index. It changes neither their rows nor their versions. */
+    void releaseHold(HoldRelease.Part release, RecordStamp stamp);
 
     /** Counts {@code payout} in the pay run that its evidence has just been given. */
     void addToPayRun(StoredPayoutOrBuilder payout);

@@ -8,6 +8,7 @@ import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.HoldRelease;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
@@ -122,6 +123,22 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
+    public void releaseHold(HoldRelease.Part release, RecordStamp stamp) {
+        List<PayoutRow> payouts = new ArrayList<>(release.getIdempotencyKeysCount());
+        for (String key : release.getIdempotencyKeysList()) {
+            PayoutRow payout = state.getPayoutView(key);
+            if (payout.getEvidence().getHold().getId() == release.getHoldId() && state.isHeld(payout)) {
+                HoldRows.countHeldPayout(state.tables, payout, -1);
+                updateIndex(state.tables.pending, 1, payout);
+                payouts.add(payout);
+            }
+        }
+        HoldRows.advanceRelease(state.tables, release, stamp);
+        getHeader().setPendingCount(getHeader().getPendingCount() + payouts.size());
+        payouts.forEach(payout -> notifyListeners(payout, stamp));
+    }
+
+    @Override
     public void markResentAfterBound(StoredPayoutOrBuilder current) {
         openForUpdate(current).editFields(row -> row.setResentAfterBound(true));
     }
@@ -209,6 +226,10 @@ public final class TableRows implements ShardRows {
     private void updateIndexes(PayoutSummary before, PayoutSummary after, PayoutRow payout) {
         StateTables tables = state.tables;
         int pendingChange = after.computeChange(before, summary -> summary.state() == PayoutState.PENDING);
+        if (pendingChange != 0 && payout.getEvidence().hasHold() && state.isUnreleased(payout)) {
+            HoldRows.countHeldPayout(tables, payout, pendingChange);
+            pendingChange = 0;
+        }
         int conflictChange = after.computeChange(before, PayoutSummary::hasOpenConflict);
         updateIndex(tables.pending, pendingChange, payout);
         updateIndex(tables.awaitingReceipt, after.computeChange(before, PayoutSummary::isAwaitingReceipt), payout);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the payouts in one state, by commit position. A drained backlog leaves as many tombstones in the store,
@@ -102,5 +103,10 @@ public final class KeyIndex implements WriteBackTable {
             }
         }
         return entries;
+    }
+
+    public @Nullable String find(long position) {
+        String key = newKeys.get(position);
+        return key != null || !rowCountByRange.containsKey(position >> RANGE_BITS) ? key : table.find(position);
     }
 }

@@ -147,4 +147,13 @@ public final class PositionTable<V> implements WriteBackTable {
     private static long decodeKey(byte[] key) {
         return ByteBuffer.wrap(key).getLong(1);
     }
+
+    public @Nullable V find(long position) {
+        Change<V> change = dirty.getOrDefault(position, frozen.get(position));
+        if (change != null) {
+            return change.row();
+        }
+        byte[] stored = store.get(encodeKey(position));
+        return stored == null ? null : decoder.apply(stored);
+    }
 }

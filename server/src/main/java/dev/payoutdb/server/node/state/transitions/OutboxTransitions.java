@@ -44,6 +44,7 @@ final class OutboxTransitions {
         for (String key : batch.getIdempotencyKeysList()) {
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
             if (PayoutRules.isSendable(payout)
+                    && !state.isHeld(payout)
                     && updater.applyEvent(payout, createBatchEvent(payout.getEvidence(), stamp), stamp)
                                     .after()
                                     .send()

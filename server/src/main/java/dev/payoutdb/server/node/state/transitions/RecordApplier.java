@@ -20,6 +20,7 @@ import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredQuarantine;
 import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.Quarantines;
+import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.legacy.LegacyRecordApplier;
@@ -159,6 +160,12 @@ public final class RecordApplier {
             case CLAIM_FENCE -> applyClaimFence(record.getClaimFence());
             case PAYOUT_RETURN -> results.applyReturn(record.getPayoutReturn(), stamp);
             case PAY_RUN_SWEEP -> cancellations.applySweep(record.getPayRunSweep(), stamp);
+            case HOLD_RELEASE ->
+                record.getHoldRelease().getPartsList().forEach(part -> {
+                    part.getAmendedKeysList()
+                            .forEach(key -> cancellations.cancelPayout(key, ReplacementRules.AMENDMENT, stamp));
+                    rows.releaseHold(part, stamp);
+                });
             case PAY_RUN_ADOPTION -> cancellations.applyAdoption(record.getPayRunAdoption(), stamp);
             case PAY_RUN_CLOSURE -> state.getPayRuns().applyClosure(record.getPayRunClosure());
             case HOME_UPDATE -> state.getHomeTable().applyUpdate(record.getHomeUpdate());

@@ -35,7 +35,10 @@ final class PaymentProgress {
 
     private void observeShard(int shard, NodeStatus node, long nowMs) {
         PrimaryStatus status = node.getPrimaryStatus();
-        long settledCount = node.getAppliedPayoutCount() - status.getPendingCount() - status.getUncertainCount();
+        long settledCount = node.getAppliedPayoutCount()
+                - status.getPendingCount()
+                - status.getHeldCount()
+                - status.getUncertainCount();
         boolean waiting = status.getState() == NodeStatus.ShardState.SERVING
                 && !status.getOutboxPaused()
                 && status.getOwedTotalsList().stream()
@@ -43,7 +46,7 @@ final class PaymentProgress {
                                         && total.getGapStatus() != GapStatus.UNRESOLVED)
                                 .mapToLong(total -> total.getCount())
                                 .sum()
-                        > status.getDelayedPayoutCount();
+                        > status.getDelayedPayoutCount() + status.getHeldCount();
         Observation last = observations.get(shard);
         boolean progressed = last != null && last.settledCount() != settledCount;
         if (progressed) {

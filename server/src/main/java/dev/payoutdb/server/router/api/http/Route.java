@@ -27,6 +27,7 @@ public final class Route {
         AUTHENTICATED,
         CLIENT_READ,
         CLIENT_WRITE,
+        APPROVE,
         /** As {@link #OPERATOR_READ} and {@link #OPERATOR_WRITE}, within the request's {@link EmployerScope}. */
         SCOPED_OPERATOR_READ,
         SCOPED_OPERATOR_WRITE,
@@ -42,6 +43,7 @@ public final class Route {
                 case CLIENT_WRITE -> role == Role.CLIENT || role == Role.OPERATOR;
                 case OPERATOR_READ, SCOPED_OPERATOR_READ -> role != Role.CLIENT && role != Role.APPROVER;
                 case OPERATOR_WRITE, SCOPED_OPERATOR_WRITE, OPERATOR_EXPORT -> role == Role.OPERATOR;
+                case APPROVE -> role == Role.APPROVER || role == Role.OPERATOR;
                 case BACKUP -> role == Role.BACKUP;
             };
         }
@@ -52,7 +54,7 @@ public final class Route {
         }
 
         boolean isWrite() {
-            return this == CLIENT_WRITE || this == OPERATOR_WRITE || this == SCOPED_OPERATOR_WRITE;
+            return this == CLIENT_WRITE || this == APPROVE || this == OPERATOR_WRITE || this == SCOPED_OPERATOR_WRITE;
         }
     }
 

@@ -2,7 +2,10 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
+import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.ReleaseTimes;
 import dev.payoutdb.core.proto.EmployerSettings;
+import dev.payoutdb.core.proto.EmployerSettings.ClosedDayPolicy;
 import dev.payoutdb.core.proto.EmployerView;
 import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.server.router.api.http.ApiLimits;
@@ -12,7 +15,9 @@ import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
+import dev.payoutdb.server.router.api.http.Query;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +26,13 @@ import java.util.Optional;
 public final class EmployerEndpoints {
     private static final int MAX_PAGE_SIZE = 1_000;
     private static final String LIST_NAME = "employers";
-    private static final List<String> FIELDS = List.of("expected_version", "display_name");
+    private static final List<String> FIELDS = List.of(
+            "expected_version",
+            "display_name",
+            "time_zone",
+            "banking_calendar",
+            "closed_day_policy",
+            "approval_thresholds");
 
     private final AdminClient client;
 
@@ -50,13 +61,42 @@ public final class EmployerEndpoints {
                     .setExpectedVersion(request.getExpectedVersion("the employer's version, or 0 to add it."))
                     .setUpdatedBy(exchange.getCredential().name())
                     .setSettings(readSettings(request));
+            if (employer.equals(Employers.DEFAULT) && update.getSettings().hasApprovalThresholds()) {
+                throw Problem.createInvalidField(
+                        "approval_thresholds",
+                        "must be null for the employer default, whose payouts without a pay run bypass its home shard. Add another employer");
+            }
             sendRequest(exchange, employer, PayFileRequest.newBuilder().setPutEmployer(update));
         });
     }
 
     private static EmployerSettings.Builder readSettings(OperatorRequest request) {
-        return EmployerSettings.newBuilder()
-                .setDisplayName(request.hasField("display_name") ? request.getText("display_name") : "");
+        EmployerSettings.Builder settings = EmployerSettings.newBuilder()
+                .setDisplayName(request.hasField("display_name") ? request.getText("display_name") : "")
+                .setTimeZone(
+                        request.hasField("time_zone") ? request.getText("time_zone") : ReleaseTimes.DEFAULT_TIME_ZONE)
+                .setBankingCalendar(
+                        request.hasField("banking_calendar")
+                                ? request.getText("banking_calendar")
+                                : ReleaseTimes.DEFAULT_CALENDAR);
+        if (!ZoneId.getAvailableZoneIds().contains(settings.getTimeZone())) {
+            throw Problem.createInvalidField("time_zone", "must be an IANA time zone, such as America/New_York");
+        }
+        if (!settings.getBankingCalendar().equals(ReleaseTimes.DEFAULT_CALENDAR)
+                && !ReleaseTimes.isKnownCalendar(settings.getBankingCalendar())) {
+            throw Problem.createInvalidField(
+                    "banking_calendar", "must be a holiday calendar of Strata, such as NYFD, EUTA, GBLO or NoHolidays");
+        }
+        if (request.hasField("closed_day_policy")) {
+            settings.setClosedDayPolicy(Query.parseLabel(
+                    "closed_day_policy",
+                    request.getString("closed_day_policy"),
+                    List.of(ClosedDayPolicy.REFUSE, ClosedDayPolicy.PRECEDING, ClosedDayPolicy.FOLLOWING)));
+        }
+        if (request.hasField("approval_thresholds")) {
+            settings.getApprovalThresholdsBuilder().putAllAmountsByCurrency(request.getAmounts("approval_thresholds"));
+        }
+        return settings;
     }
 
     private void sendRequest(Exchange exchange, String employer, PayFileRequest.Builder request) {
@@ -106,6 +146,18 @@ public final class EmployerEndpoints {
         json.writeNumberField("version", employer.getVersion());
         JsonValues.writeOptionalString(
                 json, "display_name", employer.getSettings().getDisplayName());
+        EmployerSettings settings = employer.getSettings();
+        json.writeStringField("time_zone", ReleaseTimes.getTimeZone(settings));
+        json.writeStringField("banking_calendar", ReleaseTimes.getCalendarId(settings));
+        json.writeStringField("closed_day_policy", JsonValues.getLabel(settings.getClosedDayPolicy()));
+        if (settings.hasApprovalThresholds()) {
+            HoldEndpoints.writeAmounts(
+                    json,
+                    "approval_thresholds",
+                    settings.getApprovalThresholds().getAmountsByCurrencyMap());
+        } else {
+            json.writeNullField("approval_thresholds");
+        }
         JsonValues.writeOptionalString(json, "updated_by", employer.getUpdatedBy());
         json.writeEndObject();
     }

@@ -18,6 +18,8 @@ import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A JSON object in the body of an operator action. Unknown fields are refused, and null is the same as absent. */
 final class OperatorRequest {
@@ -156,6 +158,21 @@ final class OperatorRequest {
     boolean isEmptyArray(String field) {
         return !hasField(field)
                 || (object.get(field).isArray() && object.get(field).isEmpty());
+    }
+
+    /** Returns an array of amounts with distinct currencies, or an empty map if the field is absent. */
+    Map<String, Long> getAmounts(String field) {
+        Map<String, Long> amountsByCurrency = new TreeMap<>();
+        for (OperatorRequest amount : isEmptyArray(field)
+                ? List.<OperatorRequest>of()
+                : getObjects(field, List.of("currency", "amount_minor"))) {
+            String currency = amount.getString("currency");
+            if (!currency.matches("[A-Z]{3}")
+                    || amountsByCurrency.put(currency, amount.getLong("amount_minor")) != null) {
+                throw Problem.createInvalidField(field, "must have distinct ISO 4217 currencies");
+            }
+        }
+        return amountsByCurrency;
     }
 
     OperatorRequest getObject(String field, List<String> knownFields) {

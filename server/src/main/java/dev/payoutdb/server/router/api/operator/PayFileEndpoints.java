@@ -189,15 +189,7 @@ public final class PayFileEndpoints {
         if (request.hasField("row_count")) {
             total.setRowCount(request.getLong("row_count"));
         }
-        if (!request.isEmptyArray("amounts")) {
-            for (OperatorRequest amount : request.getObjects("amounts", List.of("currency", "amount_minor"))) {
-                String currency = amount.getString("currency");
-                if (!currency.matches("[A-Z]{3}") || total.containsAmountsByCurrency(currency)) {
-                    throw Problem.createInvalidField("amounts", "must have distinct ISO 4217 currencies");
-                }
-                total.putAmountsByCurrency(currency, amount.getLong("amount_minor"));
-            }
-        }
+        total.putAllAmountsByCurrency(request.getAmounts("amounts"));
         if (!total.hasRowCount() && total.getAmountsByCurrencyCount() == 0) {
             throw Problem.createInvalidField("control_total", "must have row_count or amounts");
         }

@@ -18,6 +18,7 @@ import dev.payoutdb.server.router.api.http.ProblemCode;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -29,7 +30,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
     }
 
     static boolean isKnown(PayRunReply reply) {
-        return reply.hasPayRun() || hasManifest(reply);
+        return reply.hasPayRun() || reply.hasHold() || hasManifest(reply);
     }
 
     private static boolean hasManifest(PayRunReply reply) {
@@ -111,6 +112,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
                         && streamParts().allMatch(PayoutOutcomes::areAllRowsPaid)
                         && withdrawnCount + conflictCount + missingCount == 0);
         writeFileFields(json);
+        writeHold(json);
         json.writeNumberField("payout_count", payoutCount);
         json.writeNumberField("replacement_count", replacementCount);
         json.writeNumberField("replaced_elsewhere_count", movedCount);
@@ -161,6 +163,17 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
             json.writeEndObject();
         });
         shards.writeUnavailableShards(json);
+    }
+
+    private void writeHold(JsonGenerator json) throws IOException {
+        Optional<PayRunReply> home =
+                shards.replies().values().stream().filter(PayRunReply::hasHold).findFirst();
+        json.writeFieldName("hold");
+        if (home.isPresent()) {
+            HoldEndpoints.writeHold(json, home.get().getHold());
+        } else {
+            json.writeNull();
+        }
     }
 
     private StoredRunFiles getFiles() {

@@ -237,7 +237,7 @@ public final class ReissueEndpoints {
         if (submissions.isEmpty()) {
             callback.accept(new BatchResponse<>(List.of(), exchange.getToken(), ""));
         } else {
-            router.submitPayouts(submissions, false, exchange.getToken(), callback);
+            router.submitReissues(submissions, exchange.getToken(), callback);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.payoutdb.server.router.api.operator;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutListing;
@@ -90,7 +91,9 @@ public final class SalvageEndpoints {
     }
 
     private static void writeRequest(JsonGenerator json, StoredPayout payout) throws IOException {
-        PayoutJson.writeRequestFields(json, Protos.parse(PayoutRequest.parser(), payout.getBody()));
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), payout.getBody());
+        PayoutJson.writeRequestFields(json, request);
+        PaySchedules.writeField(json, request.getSchedule());
         if (!payout.getEvidence().getPayRunId().isEmpty()) {
             json.writeStringField("pay_run_id", payout.getEvidence().getPayRunId());
         }

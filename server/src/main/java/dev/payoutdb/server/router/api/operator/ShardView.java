@@ -154,6 +154,7 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
                 json, "payouts_at_risk", known && !status.getLacksStandbyReport(), status.getPayoutsAtRisk());
         writeOptionalNumber(json, "payout_count", known, primaryNode.getAppliedPayoutCount());
         writeOptionalNumber(json, "pending_count", known, status.getPendingCount());
+        writeOptionalNumber(json, "held_count", known, status.getHeldCount());
         writeOptionalNumber(json, "uncertain_count", known, status.getUncertainCount());
         writeOptionalNumber(json, "unresolved_count", known, status.getUnresolvedCount());
         writeOptionalNumber(json, "late_receipt_count", known, status.getLateReceiptCount());

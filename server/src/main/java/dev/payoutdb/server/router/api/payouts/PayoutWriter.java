@@ -7,6 +7,7 @@ import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
@@ -125,6 +126,10 @@ public final class PayoutWriter {
         json.writeFieldName(WAGE_STATUS);
         json.writeString(WAGE_LABELS.get(wage));
         writeAllowedActions(json, details, lifecycle);
+        if (details.getIsHeld()) {
+            json.writeStringField(
+                    "hold_reason", details.getEvidence().getHold().getReleaseAtMs() == 0 ? "approval" : "schedule");
+        }
         writeStringIfPresent(json, "pay_run_id", row.getPayRunId());
         if (accountId.startsWith(Employers.MARKER)) {
             json.writeStringField("employer", Employers.parseEmployer(accountId));
@@ -192,6 +197,7 @@ public final class PayoutWriter {
         writeText(json, HOLDER_NAME, row.getHolderName());
         json.writeEndObject();
         PayoutJson.writeOptionalFields(json, request);
+        PaySchedules.writeField(json, request.getSchedule());
     }
 
     private static void writeLocation(JsonGenerator json, StoredPayout payout, int shard) throws IOException {

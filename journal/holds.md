@@ -1,0 +1,66 @@
+# Holding a pay run for its date and its approval
+
+## The problem
+
+A processor loads Friday's payrolls on Wednesday. Release 0.6.1 sent every payout at once, and one client token could pay any amount. A run has payouts on many shards, so its release
+must reach all of them, and must not be early, unapproved or against a cancellation after any failover, wrong clock or restore. At the target, 276,000 runs fall due at one instant.
+
+## Who decides
+
+| Option | Result |
+|---|---|
+| Each account's shard sends a payout at its time | An amendment or a new row must revoke an approval on every shard, and any of them may already be sending. Forty clocks must be right. |
+| **The employer's home shard commits one release for each run** | Chosen. One log orders files, approvals, cancellations and the release. Its outage delays its employers' releases. |
+
+The time is the second latest of the three witnesses' clocks, which their replies carry. A reply counts for one second, because a dead witness's last time could otherwise pair with
+another's later fault. A stored clock that only advances was rejected: one wrong value would release every later run.
+
+## How a shard learns of a release
+
+The first design, which a small exhaustive model had checked, was a stored stream of decisions that every shard reads in order, with a committed cursor.
+
+| | A stored stream | **Questions, with hints** |
+|---|---|---|
+| What a shard stores | Every decision of every home shard, also for absent payouts: 11 million rows a payday in the cluster | One row for each hold that has a held payout there |
+| A payout that arrives after the release | Finds the stored decision | Makes its shard ask again |
+| After a loss of records on either side | Cursors must be rewound, and decisions discarded | Nothing special. A new primary asks about every hold. |
+| A failover | No extra work | One question for each open hold, in the background, 2,000 a message |
+
+Only the second was built. The answer to a question is the run's committed state, so it cannot be out of order. The stream only says which holds are worth asking about, so it lives in memory, and its loss costs one scan.
+It has two parts, so that a run that somebody has just approved does not wait behind a payday's hints.
+
+A hold's ID is a counter from a random start, and not a version number, which a restore would repeat.
+
+## A release rewrites no row
+
+A held payout has the hold's ID in its evidence, and is in an index of its own. The run's row has, for each hold, the commit position up to which it is released. A release record lists up to 1,000 keys. Applying it moves index entries
+and raises that position. It still reads each row, to check the hold's ID and to tell the outbox.
+
+A new send status in the lifecycle was the obvious alternative. It would have written every row once more, and made each a row with rare fields, which take the slow path. The price of the chosen design is that `hold_reason` ends without a new version.
+
+## Where this differs from the first design
+
+| Subject | Decision | Reason |
+|---|---|---|
+| A release that survives a loss of records | It stays valid. Only open holds need a new approval. | It was timely, approved and uncancelled when it was made. Discarding it would stop half-paid runs in the middle of a payday. The later cancellation of a released run is a lost order, as for any run. |
+| Cancelling one held payout | It does not go to the home shard | It would make that shard necessary for every cancellation. So the review still lists the row, and the cancellation is an order to repeat after a loss. |
+| A payout without a run, above a threshold | Refused, whatever its amount | A generated run would be a second way to name and count wages. |
+| A threshold for `default` | Refused | Its payouts without a run bypass the home shard, and every shard would have to enforce the value. |
+| An amendment | Its verdict lists the amended keys, and the release record cancels them | There is no stream to order the two. That list is in the hold's row, hence the limit of 1,000. |
+| The date in a request | Stored as canonical text, and resolved once by the home shard | A later change of the time zone or the calendar must move neither a held run nor the request hash. |
+| A date more than 24 hours ago | Refused | A mistyped year would otherwise pay at once. |
+| The bank's lead time | Not built | The only adapter pays at once. |
+
+## Holes that the first design had
+
+Reading the existing code against the design showed four ways to get money out, which are now tests with mutants.
+
+- A replacement without a run joins its original's run without an admission. So cancelling a held payout and reissuing it would have sent it at once.
+- A declared rerun copies the claims of known rows into its own file, which has no new row and so no hold. The copies now carry the original's hold.
+- A row without a date matched an admitted row with one, because the match covered only what moves money.
+- After a loss, the rebuild turned held payouts into an ordinary admitted file. Rebuilt files now keep the hold. One that is older than the rebuild's 35 days is found when a shard asks about it.
+
+## The calendar
+
+Strata has the Federal Reserve's calendar, and knows that a holiday on a Saturday closes no Friday. Its source shows one exception: it moves Juneteenth to the Friday, so it closes 18 June 2027, when the Federal Reserve is open. That errs
+toward a refusal, and the manual names it. Its first use reads a file and loads many classes, so the home shard resolves a date on another thread. I had taken its IDs for the names of its constants, but two are `Sat/Sun` and `NoHolidays`.

@@ -1,0 +1,289 @@
+package dev.payoutdb.server.node.payfiles;
+
+import com.google.common.math.LongMath;
+import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.PaySchedules;
+import dev.payoutdb.core.payout.ReleaseTimes;
+import dev.payoutdb.core.proto.EmployerSettings;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PaySchedule;
+import dev.payoutdb.core.proto.StoredPayFile;
+import dev.payoutdb.core.proto.StoredRunHold;
+import dev.payoutdb.core.proto.UnapprovedTotals;
+import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.topology.Setting;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a file that is being sealed is held, from its schedule, its new rows and its employer's thresholds. */
+final class FileHold {
+    private static final long HOUR_MS = 3_600_000;
+    private static final int THRESHOLD_HOURS = 24;
+    /** The rebuild after a loss reads the payouts of the last 35 days, and must find those that are paid within the default window. */
+    private static final int MAX_LEAD_DAYS = 31;
+    /** Bounds the row of a hold, and each verdict about it. */
+    private static final int MAX_AMENDED_ROWS = 1_000;
+
+    private static final int MAX_CACHED_FILES = 256;
+
+    record Refusal(PayFileReply.Error.Code code, String field, String message) {}
+
+    private final Home home;
+    private final Holds holds;
+    private final StoredPayFile file;
+    private final String payRunId;
+    private final Map<String, Long> amountsByCurrency = new TreeMap<>();
+    private final List<WageClaim> amendedRows = new ArrayList<>(0);
+    private PaySchedule schedule = PaySchedule.getDefaultInstance();
+    private ReleaseTimes.ReleaseTime time = ReleaseTimes.ReleaseTime.NONE;
+    private @Nullable Refusal scheduleRefusal;
+    private long newRowCount;
+    /** Whether each of some admitted files is within the duplicate window. */
+    private final Map<Long, Boolean> isInWindowByFile = new HashMap<>();
+
+    FileHold(Home home, StoredPayFile file) {
+        this.home = home;
+        this.file = file;
+        holds = home.holds();
+        payRunId = file.getDeclaration().getPayRunId();
+    }
+
+    long getReleaseAtMs() {
+        return time.releaseAtMs();
+    }
+
+    private StoredRunHold getHold() {
+        return holds.getBook().getHold(payRunId, home.book().getRun(payRunId));
+    }
+
+    /** Returns when an admitted file is paid, unless it awaits an approval. */
+    static long getPlannedTimeMs(StoredPayFile admitted) {
+        return Math.max(admitted.getReleasedAtMs(), admitted.getReleaseAtMs());
+    }
+
+    /** Returns whether this file and that of {@code other} are paid within {@code duplicate_window_ms} of each other, or may be. */
+    boolean isInWindow(WageClaim other) {
+        StoredPayFile otherFile = home.book().getFile(other);
+        if (!home.book().isAdmitted(other)) {
+            return isNearUnreleased(otherFile.getReleaseAtMs());
+        }
+        if (!otherFile.hasHold()) {
+            return followsClosely(getPlannedTimeMs(otherFile));
+        }
+        if (isInWindowByFile.size() >= MAX_CACHED_FILES) {
+            isInWindowByFile.clear();
+        }
+        return isInWindowByFile.computeIfAbsent(other.getFileNumber(), _ -> {
+            StoredRunHold hold =
+                    holds.getBook().getHold(otherFile.getDeclaration().getPayRunId());
+            return HoldBook.findRelease(hold, otherFile.getHold().getId())
+                    .map(release -> followsClosely(release.getReleasedAtMs()))
+                    .orElseGet(() -> hold.hasCancelledBy()
+                            ? followsClosely(getPlannedTimeMs(otherFile))
+                            : isNearUnreleased(otherFile.getReleaseAtMs()));
+        });
+    }
+
+    private boolean followsClosely(long payTimeMs) {
+        return Math.max(0, Math.max(time.releaseAtMs(), home.context().getWallClockMs()) - payTimeMs)
+                < home.context().getSetting(Setting.DUPLICATE_WINDOW_MS);
+    }
+
+    /** Without a date, either file may be a repetition that has lost it. */
+    private boolean isNearUnreleased(long releaseAtMs) {
+        long nowMs = home.context().getWallClockMs();
+        long distanceMs = releaseAtMs == 0 || time.releaseAtMs() == 0
+                ? 0
+                : Math.abs(Math.max(releaseAtMs, nowMs) - Math.max(time.releaseAtMs(), nowMs));
+        return distanceMs < home.context().getSetting(Setting.DUPLICATE_WINDOW_MS);
+    }
+
+    /** Takes the schedule of the file's first row, which is dated, and then calls {@code onResolved}, possibly outside a task. An open hold keeps its time. */
+    void resolveSchedule(PaySchedule firstSchedule, Runnable onResolved) {
+        schedule = firstSchedule;
+        StoredRunHold hold = getHold();
+        if (hold.getSchedule().equals(schedule)) {
+            time = new ReleaseTimes.ReleaseTime(hold.getReleaseAtMs(), hold.getEffectiveDate());
+            onResolved.run();
+            return;
+        }
+        EmployerSettings settings = home.book().getEmployer().getSettings();
+        home.context()
+                .environment()
+                .loop()
+                .executeBlocking(
+                        () -> {
+                            try {
+                                time = ReleaseTimes.resolveSchedule(schedule, settings);
+                            } catch (InvalidPayoutException e) {
+                                scheduleRefusal = createScheduleRefusal(e.getMessage() + ".");
+                            }
+                        },
+                        onResolved);
+    }
+
+    private Refusal createScheduleRefusal(String message) {
+        return new Refusal(PayFileReply.Error.Code.INVALID_REQUEST, PaySchedules.getFieldName(schedule), message);
+    }
+
+    void addPage(List<RowCheck> checks) {
+        for (RowCheck check : checks) {
+            WageClaim row = check.getRow();
+            if (scheduleRefusal == null && !row.getSchedule().equals(schedule)) {
+                scheduleRefusal = createScheduleRefusal(
+                        "The rows of one file and run must have the same date, but the first has %s, and the key %s has %s."
+                                .formatted(
+                                        PaySchedules.describeSchedule(schedule),
+                                        row.getIdempotencyKey(),
+                                        PaySchedules.describeSchedule(row.getSchedule())));
+            }
+            if (!check.isKnown()) {
+                newRowCount++;
+                amountsByCurrency.merge(row.getCurrency(), row.getAmountMinor(), LongMath::saturatedAdd);
+                check.getAmendedRow()
+                        .filter(_ -> amendedRows.size() <= MAX_AMENDED_ROWS)
+                        .ifPresent(amendedRows::add);
+            }
+        }
+    }
+
+    /** Returns why the file cannot be admitted now. A file without a new row changes nothing. */
+    Optional<Refusal> findRefusal() {
+        if (newRowCount == 0 || scheduleRefusal != null) {
+            return Optional.ofNullable(scheduleRefusal).filter(_ -> newRowCount > 0);
+        }
+        if (payRunId.isEmpty()) {
+            return PaySchedules.isDated(schedule)
+                            || home.book().getEmployer().getSettings().hasApprovalThresholds()
+                    ? Optional.of(new Refusal(
+                            PayFileReply.Error.Code.INVALID_REQUEST, "pay_run_id", PaySchedules.RUN_REQUIRED))
+                    : Optional.empty();
+        }
+        StoredRunHold hold = getHold();
+        if (hold.getOpenIdsCount() > 0 && hold.getReleaseAtMs() != time.releaseAtMs()) {
+            return Optional.of(new Refusal(
+                    PayFileReply.Error.Code.PRECONDITION_FAILED,
+                    PaySchedules.getFieldName(schedule),
+                    "The pay run is held with %s, and these rows have %s. To change its date, cancel the run, and pay it under a new ID as its correction."
+                            .formatted(
+                                    PaySchedules.describeSchedule(hold.getSchedule()),
+                                    PaySchedules.describeSchedule(schedule))));
+        }
+        return findAmendmentRefusal(hold)
+                .or(() -> hold.getReleaseAtMs() == time.releaseAtMs() ? Optional.empty() : findTimeRefusal());
+    }
+
+    private Optional<Refusal> findAmendmentRefusal(StoredRunHold hold) {
+        Optional<String> message = amendedRows.stream()
+                .filter(amended ->
+                        !hold.getOpenIdsList().contains(amended.getHold().getId()))
+                .findFirst()
+                .map(amended -> "The pay run was released meanwhile, so the payout %s can no longer be amended."
+                        .formatted(amended.getIdempotencyKey()));
+        if (hold.getAmendedKeysCount() + amendedRows.size() > MAX_AMENDED_ROWS) {
+            message = Optional.of(
+                    "At most %d rows of a pay run can be amended. Cancel the run, and pay it under a new ID as its correction."
+                            .formatted(MAX_AMENDED_ROWS));
+        }
+        return message.map(text -> new Refusal(PayFileReply.Error.Code.PRECONDITION_FAILED, "replaces", text));
+    }
+
+    /** A time in the past is sent at once, so a mistyped year must not pass. The repetition of a lost file may have any past time. */
+    private Optional<Refusal> findTimeRefusal() {
+        Duration lead =
+                Duration.ofMillis(time.releaseAtMs() - holds.getCommitLog().getEstimatedTimeMs());
+        boolean mayBeLost = file.getDeclaration().getSalvaged()
+                || mayRepeatLostOrders()
+                || (time.releaseAtMs()
+                                <= home.context()
+                                        .getState()
+                                        .getLedgers()
+                                        .findDataLossTimeMs()
+                                        .orElse(0)
+                        && lead.toDays() > -MAX_LEAD_DAYS);
+        if (time.releaseAtMs() == 0 || (lead.toDays() < MAX_LEAD_DAYS && (lead.toDays() >= 0 || mayBeLost))) {
+            return Optional.empty();
+        }
+        return Optional.of(createScheduleRefusal(
+                "%s gives the release time %s, which must be less than %d days ahead, and less than 24 hours ago."
+                        .formatted(
+                                PaySchedules.describeSchedule(schedule),
+                                Instant.ofEpochMilli(time.releaseAtMs()),
+                                MAX_LEAD_DAYS)));
+    }
+
+    private boolean mayRepeatLostOrders() {
+        return home.context().getState().getLedgers().mayRepeatLostOrders();
+    }
+
+    /** Holds the {@code admitted} file if it is not due yet, needs an approval, or joins held files. */
+    void holdIfNeeded(StoredPayFile.Builder admitted) {
+        if (newRowCount == 0 || payRunId.isEmpty()) {
+            return;
+        }
+        EmployerSettings settings = home.book().getEmployer().getSettings();
+        StoredRunHold hold = getHold();
+        boolean isOpen = hold.getOpenIdsCount() > 0;
+        // The lost records may have had this file, with its cancellation or with the totals that required its approval.
+        boolean mayBeRepeated = (time.releaseAtMs() != 0 || settings.hasApprovalThresholds()) && mayRepeatLostOrders();
+        boolean needsApproval = mayBeRepeated
+                || (isOpen && hold.getNeedsApproval())
+                || (settings.hasApprovalThresholds() && !addUnapprovedAmounts(settings.getApprovalThresholds()));
+        if (needsApproval || isOpen || time.releaseAtMs() > holds.getCommitLog().getWitnessTimeMs()) {
+            holds.holdFile(
+                    home.book(),
+                    admitted,
+                    0,
+                    new Holds.HeldFile(
+                            schedule,
+                            time,
+                            needsApproval,
+                            List.of(file.getDeclaration().getSubmittedBy()),
+                            newRowCount,
+                            amountsByCurrency,
+                            amendedRows));
+        }
+    }
+
+    /** Counts the new rows in the employer's total of the last 24 hours, unless they would raise it above a threshold. */
+    private boolean addUnapprovedAmounts(EmployerSettings.ApprovalThresholds thresholds) {
+        String employer = home.book().getEmployerName();
+        // One wrong clock can neither end an hour early, nor date an amount back.
+        long oldestHour = holds.getCommitLog().getWitnessTimeMs() / HOUR_MS - THRESHOLD_HOURS;
+        long currentHour = Math.max(
+                        holds.getCommitLog().getEstimatedTimeMs(),
+                        home.context().getWallClockMs())
+                / HOUR_MS;
+        UnapprovedTotals.Builder totals = UnapprovedTotals.newBuilder();
+        UnapprovedTotals.Hour.Builder current =
+                UnapprovedTotals.Hour.newBuilder().setHoursSince1970(currentHour);
+        Map<String, Long> sums = new TreeMap<>(amountsByCurrency);
+        for (UnapprovedTotals.Hour hour :
+                holds.getBook().getUnapprovedTotals(employer).getHoursList()) {
+            if (hour.getHoursSince1970() >= oldestHour) {
+                sums.replaceAll(
+                        (currency, sum) -> LongMath.saturatedAdd(sum, hour.getAmountsByCurrencyOrDefault(currency, 0)));
+                if (hour.getHoursSince1970() == currentHour) {
+                    current.mergeFrom(hour);
+                } else {
+                    totals.addHours(hour);
+                }
+            }
+        }
+        if (sums.entrySet().stream()
+                .anyMatch(sum -> sum.getValue() > thresholds.getAmountsByCurrencyOrDefault(sum.getKey(), 0))) {
+            return false;
+        }
+        amountsByCurrency.forEach((currency, amount) ->
+                current.putAmountsByCurrency(currency, current.getAmountsByCurrencyOrDefault(currency, 0) + amount));
+        holds.getBook().putUnapprovedTotals(employer, totals.addHours(current).build());
+        return true;
+    }
+}
