@@ -94,6 +94,12 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         undoLog.add(applyMutations(mutations));
     }
 
+    /** Exercises both orders. */
+    @Override
+    public boolean needsSortedKeys(byte prefix) {
+        return prefix % 2 == 0;
+    }
+
     @Override
     public void flush() {
         faults.checkPower();

@@ -17,6 +17,11 @@ public interface KeyValueStore extends AutoCloseable {
         return false;
     }
 
+    /** Returns whether {@link #write} is faster if the keys that start with {@code prefix} come in ascending order. */
+    default boolean needsSortedKeys(byte prefix) {
+        return true;
+    }
+
     /**
      * Applies {@code mutations} atomically, after it has taken the last of them. Their keys are distinct. Runs of sorted
      * keys are faster to write, and a lazy iterable keeps a large write off the heap.

@@ -1,21 +1,22 @@
 package dev.payoutdb.server.node.state.payrun;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.proto.HomeUpdate;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.node.state.store.PackedRows;
 import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.node.state.store.WriteBackTable;
 import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.SortedMap;
@@ -28,7 +29,7 @@ public final class HomeTable implements WriteBackTable {
     public static final byte ORDERED_KEY_PREFIX = 0;
 
     /** The heap that a changed row takes beside its bytes. */
-    private static final int ROW_OVERHEAD_BYTES = 150;
+    private static final int ROW_OVERHEAD_BYTES = 48;
 
     /** Rows that were read ahead and never used are dropped beyond this count. */
     private static final int MAX_READ_AHEAD_ROWS = 16_384;
@@ -58,8 +59,8 @@ public final class HomeTable implements WriteBackTable {
     private final SequencedMap<ByteString, Slot> readAhead = new LinkedHashMap<>();
 
     // An empty value is a deletion.
-    private Map<ByteString, ByteString> dirty = new HashMap<>();
-    private Map<ByteString, ByteString> frozen = new HashMap<>();
+    private PackedRows dirty = new PackedRows();
+    private PackedRows frozen = new PackedRows();
     // Those of the same changes whose keys are ordered.
     private NavigableMap<ByteString, ByteString> orderedDirty = createOrderedMap();
     private NavigableMap<ByteString, ByteString> orderedFrozen = createOrderedMap();
@@ -71,7 +72,10 @@ public final class HomeTable implements WriteBackTable {
 
     public void applyUpdate(HomeUpdate update) {
         for (HomeUpdate.Change change : update.getChangesList()) {
-            dirty.put(change.getKey(), change.getValue());
+            dirty.put(
+                    change.getKey().toByteArray(),
+                    change.getValue().toByteArray(),
+                    change.getValue().size());
             if (change.getKey().byteAt(0) == ORDERED_KEY_PREFIX) {
                 orderedDirty.put(change.getKey(), change.getValue());
             }
@@ -89,12 +93,17 @@ public final class HomeTable implements WriteBackTable {
         Slot slot = readAhead.isEmpty() ? null : readAhead.remove(key);
         ByteString row = slot != null && slot.isLoaded ? slot.row : null;
         if (row == null) {
-            row = dirty.get(key);
-        }
-        if (row == null) {
-            row = frozen.get(key);
+            row = findChangedRow(key);
         }
         return row != null ? row : readStoredRow(key);
+    }
+
+    private @Nullable ByteString findChangedRow(ByteString key) {
+        byte[] keyBytes = key.toByteArray();
+        int hash = PackedRows.computeHash(keyBytes);
+        byte[] row = dirty.get(keyBytes, hash);
+        row = row != null ? row : frozen.get(keyBytes, hash);
+        return row == null ? null : UnsafeByteOperations.unsafeWrap(row);
     }
 
     /** Returns the first {@code limit} rows from {@code startKey} to before {@code endKey}, which both begin with {@link #ORDERED_KEY_PREFIX}. */
@@ -131,7 +140,7 @@ public final class HomeTable implements WriteBackTable {
         List<Slot> slots = new ArrayList<>(keys.size());
         for (ByteString key : keys) {
             Slot slot = new Slot(key);
-            if (!dirty.containsKey(key) && !frozen.containsKey(key) && readAhead.putIfAbsent(key, slot) == null) {
+            if (findChangedRow(key) == null && readAhead.putIfAbsent(key, slot) == null) {
                 slots.add(slot);
             }
         }
@@ -163,24 +172,23 @@ public final class HomeTable implements WriteBackTable {
 
     @Override
     public Iterable<Mutation> freezeGeneration() {
-        Map<ByteString, ByteString> generation = dirty;
+        dropFrozenGeneration();
+        PackedRows generation = dirty;
+        dirty = frozen;
         frozen = generation;
         orderedFrozen = orderedDirty;
         orderedDirty = createOrderedMap();
-        dirty = new HashMap<>();
         dirtyBytes = 0;
-        return () -> generation.entrySet().stream()
-                .map(row -> new Mutation(
-                        encodeKey(row.getKey()),
-                        row.getValue().isEmpty() ? null : row.getValue().toByteArray()))
-                .sorted(Comparator.comparing(Mutation::key, Arrays::compareUnsigned))
-                .iterator();
+        byte prefix = StateLayout.HOME_PREFIX;
+        return () -> Iterators.transform(
+                generation.iterateRows(prefix, store.needsSortedKeys(prefix)),
+                row -> requireNonNull(row.value()).length == 0 ? new Mutation(row.key(), null) : row);
     }
 
     @Override
     public void dropFrozenGeneration() {
         orderedFrozen = createOrderedMap();
-        frozen = new HashMap<>();
+        frozen.clear();
     }
 
     private static byte[] encodeKey(ByteString key) {

@@ -18,6 +18,7 @@ import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.state.store.IndexPage;
 import dev.payoutdb.server.node.state.store.RowTable;
+import dev.payoutdb.server.node.state.store.RowWriter;
 import dev.payoutdb.server.node.state.store.TotalSet;
 import dev.payoutdb.server.node.state.store.WriteBackTable;
 import dev.payoutdb.storage.kv.KeyValueStore;
@@ -39,7 +40,7 @@ public final class PayRunTable {
     private static final int ENTRY_BYTES = 16;
 
     /** The mutable form of a {@link StoredPayRun}. */
-    private static final class PayRun {
+    private static final class PayRun implements RowWriter.Encodable {
         final StoredPayRun.Builder row;
         final IndexPage openPage;
         final TotalSet totals;
@@ -48,10 +49,22 @@ public final class PayRunTable {
 
         PayRun(StoredPayRun stored) {
             row = stored.toBuilder().clearTotals().clearOwedTotals().clearOpenPage();
+            UnpaidTotals.clearTotals(row);
             openPage = new IndexPage(stored.getOpenPage());
             totals = new TotalSet(stored.getTotalsList());
             owedTotals = new TotalSet(stored.getOwedTotalsList());
             unpaidTotals = new UnpaidTotals(stored);
+        }
+
+        /** Protobuf reads fields in any order, so the row's other fields simply follow those that are kept apart. */
+        @Override
+        public void writeRow(RowWriter writer) {
+            totals.writeTotals(StoredPayRun.TOTALS_FIELD_NUMBER, writer);
+            owedTotals.writeTotals(StoredPayRun.OWED_TOTALS_FIELD_NUMBER, writer);
+            unpaidTotals.writeTotals(writer);
+            writer.beginNestedField(StoredPayRun.OPEN_PAGE_FIELD_NUMBER, openPage.getEncodedBytes());
+            openPage.writeRow(writer);
+            writer.writeRawBytes(row.build().toByteArray());
         }
 
         StoredPayRun toStored() {
@@ -117,6 +130,16 @@ public final class PayRunTable {
             run.totals.add(evidence, before.state(), GapStatus.GAP_STATUS_UNSPECIFIED, -1);
         }
         addToTotals(run, evidence, before, after);
+    }
+
+    /** Encodes the row of a small run that has no pending payout, so that the garbage collector need not copy it. */
+    public void packIfFinished(String payRunId) {
+        PayRun run = payRunId.isEmpty() ? null : runs.findDirty(payRunId);
+        if (run != null
+                && run.row.getPayoutCount() < PAGE_ENTRY_COUNT
+                && run.totals.count((state, _) -> state == PayoutState.PENDING) == 0) {
+            runs.pack(payRunId);
+        }
     }
 
     /** Adds an existing payout, whose evidence has just been given its run. */

@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
+import dev.payoutdb.server.node.state.store.RowWriter;
 import dev.payoutdb.server.node.state.store.TotalSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +37,21 @@ public final class UnpaidTotals {
         };
     }
 
+    static void clearTotals(StoredPayRun.Builder run) {
+        run.clearCancelledTotals().clearWrittenOffTotals().clearSupersededTotals();
+    }
+
+    void writeTotals(RowWriter writer) {
+        cancelled.writeTotals(StoredPayRun.CANCELLED_TOTALS_FIELD_NUMBER, writer);
+        writtenOff.writeTotals(StoredPayRun.WRITTEN_OFF_TOTALS_FIELD_NUMBER, writer);
+        superseded.writeTotals(StoredPayRun.SUPERSEDED_TOTALS_FIELD_NUMBER, writer);
+    }
+
     /** Replaces these totals in {@code run}, and returns it. */
     public StoredPayRun.Builder writeTotals(StoredPayRun.Builder run) {
-        return run.clearCancelledTotals()
-                .addAllCancelledTotals(cancelled.toTotals())
-                .clearWrittenOffTotals()
+        clearTotals(run);
+        return run.addAllCancelledTotals(cancelled.toTotals())
                 .addAllWrittenOffTotals(writtenOff.toTotals())
-                .clearSupersededTotals()
                 .addAllSupersededTotals(superseded.toTotals());
     }
 }

@@ -118,6 +118,7 @@ public final class TableRows implements ShardRows {
         for (PayoutEvidence evidence : finishedPayouts) {
             state.tables.payouts.pack(evidence.getIdempotencyKey());
             state.tables.accounts.pack(evidence.getAccountId());
+            state.tables.payRuns.packIfFinished(evidence.getPayRunId());
         }
         finishedPayouts.clear();
     }

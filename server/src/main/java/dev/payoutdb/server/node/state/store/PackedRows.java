@@ -2,19 +2,22 @@ package dev.payoutdb.server.node.state.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Encoded rows, appended to pages that are reused. They cost the garbage collector nothing, where a parsed row is about 20
  * objects. An entry is the lengths of its key and its value, the key and the value. The last entry of a key counts.
  */
-final class PackedRows {
+public final class PackedRows {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -53,7 +56,7 @@ final class PackedRows {
     private int indexedCount;
 
     /** {@code key} is in UTF-8, and {@code hash} is its {@link #computeHash}. */
-    byte @Nullable [] get(byte[] key, int hash) {
+    public byte @Nullable [] get(byte[] key, int hash) {
         int address = findAddress(key, hash);
         return address < 0 ? null : copyValue(address);
     }
@@ -62,12 +65,12 @@ final class PackedRows {
         return entries.isEmpty();
     }
 
-    boolean contains(byte[] key, int hash) {
+    public boolean contains(byte[] key, int hash) {
         return findAddress(key, hash) >= 0;
     }
 
     /** Adds or replaces a row, which is the first {@code valueLength} bytes of {@code value}. Only {@link #clear} frees its old space. */
-    void put(byte[] key, byte[] value, int valueLength) {
+    public void put(byte[] key, byte[] value, int valueLength) {
         int entryBytes = HEADER_BYTES + key.length + Math.max(0, valueLength);
         byte[] page = selectPage(entryBytes);
         INTS.set(page, pageOffset, key.length);
@@ -96,8 +99,39 @@ final class PackedRows {
         return pages.get(usedPageCount++);
     }
 
-    /** Returns copies of the rows, one at a time, with {@code prefix} before each key. Another thread may look up rows meanwhile. */
-    Iterator<Mutation> iterateInKeyOrder(byte prefix) {
+    /**
+     * Returns copies of the rows, one at a time, with {@code prefix} before each key. Another thread may look up rows meanwhile.
+     *
+     * @param isSorted whether they must be in the order of their keys, and not in that of their changes
+     */
+    public Iterator<Mutation> iterateRows(byte prefix, boolean isSorted) {
+        IntStream addresses = isSorted ? sortCurrentEntries() : selectCurrentEntries();
+        PrimitiveIterator.OfInt current = IntIterators.wrap(
+                addresses.filter(address -> !isRemoved(address)).toArray());
+        return Iterators.transform(current, address -> {
+            // The copy starts one byte early, to make room for the prefix.
+            byte[] key = Arrays.copyOfRange(getPage(address), getKeyStart(address) - 1, getKeyEnd(address));
+            key[0] = prefix;
+            return new Mutation(key, copyValue(address));
+        });
+    }
+
+    /** Returns the address of each key's last entry. It builds an index of its own, because a lookup may change the other. */
+    private IntStream selectCurrentEntries() {
+        long[] lastEntries = new long[4 * Integer.highestOneBit(Math.max(1, entries.size()))];
+        BitSet replaced = new BitSet(entries.size());
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            long entry = entries.getLong(index);
+            int slotIndex = findSlot(lastEntries, entry);
+            replaced.set(index, lastEntries[slotIndex] != 0);
+            lastEntries[slotIndex] = entry;
+        }
+        return IntStream.range(0, entries.size())
+                .filter(index -> !replaced.get(index))
+                .map(index -> getAddress(entries.getLong(index)));
+    }
+
+    private IntStream sortCurrentEntries() {
         int[] addresses = entries.longStream().mapToInt(PackedRows::getAddress).toArray();
         long[] abbreviations = abbreviateKeys(addresses);
         IntComparator order = (left, right) -> abbreviations[left] == abbreviations[right]
@@ -105,25 +139,9 @@ final class PackedRows {
                 : Long.compareUnsigned(abbreviations[left], abbreviations[right]);
         int[] sorted = IntStream.range(0, addresses.length).toArray();
         IntArrays.stableSort(sorted, order);
-        return new AbstractIterator<>() {
-            private int index;
-
-            @Override
-            protected @Nullable Mutation computeNext() {
-                while (index < addresses.length) {
-                    int address = addresses[sorted[index++]];
-                    boolean isReplaced =
-                            index < addresses.length && order.compare(sorted[index - 1], sorted[index]) == 0;
-                    if (!isReplaced && !isRemoved(address)) {
-                        // The copy starts one byte early, to make room for the prefix.
-                        byte[] key = Arrays.copyOfRange(getPage(address), getKeyStart(address) - 1, getKeyEnd(address));
-                        key[0] = prefix;
-                        return new Mutation(key, copyValue(address));
-                    }
-                }
-                return endOfData();
-            }
-        };
+        return IntStream.range(0, sorted.length)
+                .filter(index -> index + 1 == sorted.length || order.compare(sorted[index], sorted[index + 1]) != 0)
+                .map(index -> addresses[sorted[index]]);
     }
 
     /** Returns the 8 bytes of each key after the prefix that all have, so that most comparisons read no page. */
@@ -162,7 +180,7 @@ final class PackedRows {
     }
 
     /** Removes all rows. It keeps the pages that were used, so that a steady load allocates none. */
-    void clear() {
+    public void clear() {
         if (entries.isEmpty()) {
             return;
         }
@@ -201,12 +219,17 @@ final class PackedRows {
         }
         for (; indexedCount < entries.size(); indexedCount++) {
             long entry = entries.getLong(indexedCount);
-            int index = getHash(entry) & (slots.length - 1);
-            while (slots[index] != 0 && !haveEqualKeys(slots[index], entry)) {
-                index = (index + 1) & (slots.length - 1);
-            }
-            slots[index] = entry;
+            slots[findSlot(slots, entry)] = entry;
         }
+    }
+
+    /** Returns the index in {@code table} of the slot that has the key of {@code entry}, or else of the free one for it. */
+    private int findSlot(long[] table, long entry) {
+        int index = getHash(entry) & (table.length - 1);
+        while (table[index] != 0 && !haveEqualKeys(table[index], entry)) {
+            index = (index + 1) & (table.length - 1);
+        }
+        return index;
     }
 
     private boolean haveEqualKeys(long leftEntry, long rightEntry) {
@@ -253,7 +276,7 @@ final class PackedRows {
         return getKeyStart(address) + readHeader(address, 0);
     }
 
-    static int computeHash(byte[] key) {
+    public static int computeHash(byte[] key) {
         long hash = HASH_SEED + key.length;
         int index = 0;
         for (; index + Long.BYTES <= key.length; index += Long.BYTES) {

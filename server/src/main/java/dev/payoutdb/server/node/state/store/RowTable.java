@@ -377,7 +377,8 @@ public final class RowTable<M, I> implements WriteBackTable {
         dirtyBytes = 0;
         // The memtable resumes each insertion from the previous one, so sorted keys avoid most of its cache misses.
         return Iterables.concat(
-                () -> packedGeneration.iterateInKeyOrder((byte) prefix), () -> iterateInKeyOrder(generation));
+                () -> packedGeneration.iterateRows((byte) prefix, store.needsSortedKeys((byte) prefix)),
+                () -> iterateInKeyOrder(generation));
     }
 
     private Iterator<Mutation> iterateInKeyOrder(Map<String, I> generation) {

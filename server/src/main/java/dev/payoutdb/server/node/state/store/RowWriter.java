@@ -38,16 +38,6 @@ public final class RowWriter {
         }
     }
 
-    public void writeFixed64(int fieldNumber, long value) {
-        if (value != 0) {
-            writeRawVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_FIXED64);
-            reserve(Long.BYTES);
-            for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-                buffer[length++] = (byte) (value >>> shift);
-            }
-        }
-    }
-
     public void writeBytes(int fieldNumber, ByteString value) {
         if (!value.isEmpty()) {
             beginNestedField(fieldNumber, value.size());

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.payoutdb.server.gateway.ManualLoop;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,63 @@ class RowTableTest {
             RowTable<String, String> reopened = createTable(store);
             expectedRows.forEach((key, row) -> assertThat(reopened.find(key)).isEqualTo(row));
         }
+    }
+
+    @Test
+    void usesAPrefetchedRowOnlyWhileItIsCurrent(@TempDir Path directory) {
+        try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+            RowTable<String, String> table = createTable(store);
+            Map<String, String> expectedRows = new HashMap<>();
+            Map<String, RowTable.Prefetched<String>> prefetchedRows = new HashMap<>();
+            List<Mutation> unwritten = new ArrayList<>();
+            Random random = new Random(2);
+            for (int step = 0; step < 50_000; step++) {
+                String key = "key-" + random.nextInt(40);
+                switch (random.nextInt(20)) {
+                    case 0 -> {
+                        store.write(unwritten);
+                        unwritten.clear();
+                        table.freezeGeneration().forEach(unwritten::add);
+                    }
+                    case 1, 2, 3, 4 -> expectedRows.put(key, table.add(key, "row-" + step));
+                    case 5, 6, 7, 8 -> table.pack(key);
+                    case 9, 10, 11 ->
+                        prefetchedRows.put(key, table.createPrefetcher().apply(key));
+                    default ->
+                        assertThat(table.findForUpdate(key, prefetchedRows.get(key)))
+                                .as("step=%d", step)
+                                .isEqualTo(expectedRows.get(key));
+                }
+            }
+        }
+    }
+
+    @Test
+    void iteratesTheSameRowsInBothOrders() {
+        PackedRows rows = new PackedRows();
+        Map<String, Integer> expectedLengths = new TreeMap<>();
+        Random random = new Random(3);
+        for (int step = 0; step < 5_000; step++) {
+            String key = "key-" + random.nextInt(2_000);
+            if (random.nextInt(5) == 0) {
+                rows.remove(key.getBytes(UTF_8));
+                expectedLengths.remove(key);
+            } else {
+                rows.put(key.getBytes(UTF_8), new byte[step], step);
+                expectedLengths.put(key, step);
+            }
+        }
+        List<String> expected =
+                expectedLengths.entrySet().stream().map(row -> "c" + row).toList();
+
+        assertThat(describeRows(rows, true)).isEqualTo(expected);
+        assertThat(describeRows(rows, false)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private static List<String> describeRows(PackedRows rows, boolean isSorted) {
+        return Streams.stream(rows.iterateRows((byte) 'c', isSorted))
+                .map(row -> new String(row.key(), UTF_8) + "=" + row.value().length)
+                .toList();
     }
 
     private static RowTable<String, String> createTable(KeyValueStore store) {
