@@ -97,7 +97,9 @@ final class RouterService implements Service {
             throw new ConfigurationException("Cannot serve the API on %s: %s".formatted(address, e.getMessage()), e);
         }
         LoopRuntime firstRuntime = runtimes.getFirst();
-        firstRuntime.run(() -> batching.start(firstRuntime.getEnvironment().loop(), api::getRequestCount));
+        firstRuntime.run(() -> batching.start(
+                firstRuntime.getEnvironment().loop(),
+                () -> api.getRequestCount() + connections.getSentQueryCount() / BatchingControl.QUERIES_PER_REQUEST));
     }
 
     static Vertx createVertx(int loopCount, LongSupplier batchIntervalNanos) {

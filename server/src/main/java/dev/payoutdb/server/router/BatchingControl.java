@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
  * journal/read-batching.md.
  */
 public final class BatchingControl {
+    /** This many queries count as one more request, because a lookup gains more from batching than a single read. */
+    public static final int QUERIES_PER_REQUEST = 32;
+
     static final long TRIAL_MS = 50;
     static final long MIN_TRIAL_INTERVAL_MS = 250;
     static final long MAX_TRIAL_INTERVAL_MS = 2_000;

@@ -10,6 +10,7 @@ import dev.payoutdb.core.topology.Setting;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,14 @@ public final class SharedConnections {
     /** While the router batches, an owner sends reads once in this many times {@code router_batch_interval_ms}. */
     static final int READ_INTERVAL_FACTOR = 3;
 
-    /** A request with this many queries gains less from sharing a message than two handoffs between loops cost. */
+    /** A request with this many queries gains less from sharing a message than two handoffs cost, unless the loops batch their wake-ups. */
     static final int MIN_LARGE_READ_QUERY_COUNT = 64;
 
     private record HeldMessage(String node, Envelope envelope) {}
 
     private final List<LoopNetwork> networks;
     private final BooleanSupplier isBatching;
+    private final LongAdder sentQueryCount = new LongAdder();
 
     public SharedConnections(List<Environment> loopEnvironments, BooleanSupplier isBatching) {
         this.isBatching = isBatching;
@@ -44,8 +46,9 @@ public final class SharedConnections {
         return networks.get(loopIndex);
     }
 
-    private static boolean isLargeRead(Envelope envelope) {
-        return envelope.getReadRequest().getQueriesCount() >= MIN_LARGE_READ_QUERY_COUNT;
+    /** Returns the number of queries that all loops have sent. Any thread may call it. */
+    public long getSentQueryCount() {
+        return sentQueryCount.sum();
     }
 
     /** All its fields belong to one loop's thread. */
@@ -81,16 +84,20 @@ public final class SharedConnections {
         @Override
         public void send(String peer, Envelope envelope) {
             switch (envelope.getMessageCase()) {
-                case READ_REQUEST -> {
-                    if (isLargeRead(envelope)) {
-                        sendDirectly(peer, envelope);
-                    } else {
-                        sendThroughOwner(peer, envelope);
-                    }
-                }
+                case READ_REQUEST -> sendRead(peer, envelope);
                 case STATUS_QUERY -> sendThroughOwner(peer, envelope);
                 case CLAIM_REQUEST, WRITE_REQUEST -> sendDirectly(peer, envelope);
                 default -> ownNetwork.send(peer, envelope);
+            }
+        }
+
+        private void sendRead(String peer, Envelope envelope) {
+            int queryCount = envelope.getReadRequest().getQueriesCount();
+            sentQueryCount.add(queryCount);
+            if (queryCount >= MIN_LARGE_READ_QUERY_COUNT && !isBatching.getAsBoolean()) {
+                sendDirectly(peer, envelope);
+            } else {
+                sendThroughOwner(peer, envelope);
             }
         }
 
@@ -127,7 +134,7 @@ public final class SharedConnections {
 
         private void sendFor(LoopNetwork sender, String peer, Envelope envelope) {
             rememberSender(envelope.getRequestId(), sender);
-            if (!envelope.hasReadRequest() || isLargeRead(envelope) || !isBatching.getAsBoolean()) {
+            if (!envelope.hasReadRequest() || !isBatching.getAsBoolean()) {
                 ownNetwork.send(peer, envelope);
                 return;
             }

@@ -126,8 +126,7 @@ class SharedConnectionsTest {
     }
 
     @Test
-    void sendsALargeReadAtOnceOnItsOwnConnection() {
-        batching = true;
+    void sendsALargeReadOnItsOwnConnectionWithoutBatching() {
         other.connectedPeers.add(NODE);
         connections
                 .getNetwork(0)
