@@ -12,10 +12,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a JSON generator's output in Vert.x buffers. */
 final class BufferOutput extends OutputStream {
+    /** A little more than a typical payout's JSON. */
+    private static final int EXPECTED_ITEM_BYTES = 640;
+
+    private final int expectedBytes;
     private @Nullable Buffer buffer;
 
+    /** Each buffer begins with room for {@code itemCount} items, because growing it would copy it several times. */
+    BufferOutput(int itemCount) {
+        expectedBytes = itemCount * EXPECTED_ITEM_BYTES;
+    }
+
     static Buffer serialize(JsonValues.Content content) {
-        BufferOutput output = new BufferOutput();
+        return serialize(0, content);
+    }
+
+    static Buffer serialize(int itemCount, JsonValues.Content content) {
+        BufferOutput output = new BufferOutput(itemCount);
         try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(output)) {
             content.write(json);
         } catch (IOException e) {
@@ -32,7 +45,7 @@ final class BufferOutput extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) {
         if (buffer == null) {
-            buffer = Buffer.buffer(length);
+            buffer = Buffer.buffer(Math.max(length, expectedBytes));
         }
         buffer.appendBytes(bytes, offset, length);
     }

@@ -326,7 +326,11 @@ public final class Exchange {
     }
 
     public void reply(int status, Content content) {
-        send(status, JSON, BufferOutput.serialize(json -> content.write(scope.wrapGenerator(json))));
+        replyWithItems(status, 0, content);
+    }
+
+    private void replyWithItems(int status, int itemCount, Content content) {
+        send(status, JSON, BufferOutput.serialize(itemCount, json -> content.write(scope.wrapGenerator(json))));
     }
 
     /** Replies 200 with an object that has {@code fields}. */
@@ -342,14 +346,16 @@ public final class Exchange {
     public <T> void replyArray(String name, List<T> items, ItemWriter<T> writer, Content otherFields)
             throws IOException {
         if (items.size() <= ApiLimits.SLICE_ITEM_COUNT) {
-            replyObject(json -> {
+            replyWithItems(200, items.size(), json -> {
+                json.writeStartObject();
                 JsonValues.writeArray(json, name, items, writer);
                 otherFields.write(json);
+                json.writeEndObject();
             });
             return;
         }
         startStream(JSON);
-        BufferOutput output = new BufferOutput();
+        BufferOutput output = new BufferOutput(ApiLimits.SLICE_ITEM_COUNT);
         JsonGenerator json = scope.wrapGenerator(PayoutJson.FACTORY.createGenerator(output));
         json.writeStartObject();
         json.writeArrayFieldStart(name);

@@ -2,6 +2,7 @@ package dev.payoutdb.server.router.api.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.api.http.JsonValues.ItemWriter;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One item of a batch: a value, or the problem that is reported at its index. */
 public record Item<T>(@Nullable T value, @Nullable Problem problem) {
+    private static final SerializedString PAYOUT = new SerializedString("payout");
+
     public static <T> Item<T> succeed(T value) {
         return new Item<>(value, null);
     }
@@ -58,7 +61,7 @@ public record Item<T>(@Nullable T value, @Nullable Problem problem) {
     public static <T> void replyResults(Exchange exchange, List<Item<T>> items, ItemWriter<T> writer)
             throws IOException {
         replyResultFields(exchange, items, (json, value) -> {
-            json.writeFieldName("payout");
+            json.writeFieldName(PAYOUT);
             writer.write(json, value);
         });
     }
