@@ -62,9 +62,8 @@ final class HeldReads {
                 && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.arrivalNanos) < outages.getHoldLimitMs();
     }
 
-    /** A primary announces itself before it has applied its gap. */
-    private boolean mayPrimaryCatchUp(ShardRead read) {
-        return directory.hasFailedOverWithin(read.shard, outages.getHoldLimitMs());
+    /** A new primary may not have applied its gap, and gets all held reads at once. So its refusal is not final. */
+boolean mayPrimaryCatchUp(ShardRead read) { return mayWait(read) && directory.hasFailedOverWithin(read.shard, outages.getHoldLimitMs());
     }
 
     /** Restarts the reads whose shard has a primary, and refuses those that have waited too long. */
