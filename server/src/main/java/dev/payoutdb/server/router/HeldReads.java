@@ -63,7 +63,8 @@ final class HeldReads {
     }
 
     /** A new primary may not have applied its gap, and gets all held reads at once. So its refusal is not final. */
-boolean mayPrimaryCatchUp(ShardRead read) { return mayWait(read) && directory.hasFailedOverWithin(read.shard, outages.getHoldLimitMs());
+    boolean mayPrimaryCatchUp(ShardRead read) {
+        return mayWait(read) && directory.hasFailedOverWithin(read.shard, outages.getHoldLimitMs());
     }
 
     /** Restarts the reads whose shard has a primary, and refuses those that have waited too long. */

@@ -188,8 +188,8 @@ final class ReadDispatcher {
             long nowMs = loop.monotonicMillis();
             read.isHeld = false;
             read.forgetAttempts();
-// With its old draw, a read that the throttle has refused would be refused again.
-read.throttleDraw = environment.random().nextDouble();
+            // With its old draw, a read that the throttle has refused would be refused again.
+            read.throttleDraw = environment.random().nextDouble();
             read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
             routeRead(read, nowMs);
         }
@@ -422,8 +422,14 @@ read.throttleDraw = environment.random().nextDouble();
             return;
         }
         read.finished = true;
-        loop.schedule(
-                environment.random().nextLong(MIN_REFUSAL_DELAY_MS, MAX_REFUSAL_DELAY_MS), () -> { if (heldReads.mayPrimaryCatchUp(read)) { read.finished = false; restartRead(read); } else { failRead(read, error); } });
+        loop.schedule(environment.random().nextLong(MIN_REFUSAL_DELAY_MS, MAX_REFUSAL_DELAY_MS), () -> {
+            if (heldReads.mayPrimaryCatchUp(read)) {
+                read.finished = false;
+                restartRead(read);
+            } else {
+                failRead(read, error);
+            }
+        });
     }
 
     private void failRead(ShardRead read, RouterError error) {

@@ -1,12 +1,12 @@
 package dev.payoutdb.server.router;
 
-import dev.payoutdb.core.proto.ReadResult;
 import static dev.payoutdb.server.router.ModelCluster.createId;
 import static dev.payoutdb.server.router.ModelCluster.getValue;
 import static dev.payoutdb.server.router.ModelCluster.withBudget;
 import static dev.payoutdb.server.router.ModelCluster.withToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
@@ -72,19 +72,23 @@ class ReadOverloadTest {
     }
 
     @Test
-void readsThatOverloadANewPrimaryAreRetriedInsteadOfRefused() {
-ModelCluster cluster = createLaggingCluster(false);
-cluster.getNode(0, 1).lookupCostNanos = 100_000;
-cluster.failOver(0, 1, false); cluster.runtime.runFor(600);
+    void readsThatOverloadANewPrimaryAreRetriedInsteadOfRefused() {
+        ModelCluster cluster = createLaggingCluster(false);
+        cluster.getNode(0, 1).lookupCostNanos = 100_000;
+        cluster.failOver(0, 1, false);
+        cluster.runtime.runFor(600);
 
-List<Response<StoredAccount>> responses = sendReads(cluster, 20, 300);
-cluster.runtime.runFor(4_000);
+        List<Response<StoredAccount>> responses = sendReads(cluster, 20, 300);
+        cluster.runtime.runFor(4_000);
 
-assertThat(cluster.runtime.countMessages(message -> message.envelope().getReadReply().getResultsList().stream().anyMatch(result -> result.getStatus() == ReadResult.Status.OVERLOADED))).isPositive();
-assertThat(responses).hasSize(6_000).allMatch(response -> response.result() instanceof Result.Success); }
+        assertThat(cluster.runtime.countMessages(message -> message.envelope().getReadReply().getResultsList().stream()
+                        .anyMatch(result -> result.getStatus() == ReadResult.Status.OVERLOADED)))
+                .isPositive();
+        assertThat(responses).hasSize(6_000).allMatch(response -> response.result() instanceof Result.Success);
+    }
 
-@Test
-void clientsThatRetryAtOnceAreSlowedDown() {
+    @Test
+    void clientsThatRetryAtOnceAreSlowedDown() {
         ModelCluster cluster = createLaggingCluster(false);
         cluster.getNode(0, 0).lookupCostNanos = 100_000;
         sendReads(cluster, 20, 2_000);

@@ -1,0 +1,42 @@
+# Reads during a failover
+
+## Problem
+
+No request may fail through a primary's death. Writes were held for the next primary, but reads were not. On an idle machine, a crash with a gap of 50,000 refused
+about 800 of the default load's reads with `shard_unavailable`, although the shard paid again after 1.06 s. There were three causes:
+
+- A read that was sent to the dead primary waited for its timeout of 2 s, even if the next primary was known after 1 s.
+- Once the primary counted as silent, a read that no follower could prove was refused at once.
+- The first refusal of a new primary was final.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A longer `read_timeout_ms` | It removes none of the three causes. |
+| Sending reads to the candidate, as writes are | Not built. It saves one round trip, and the candidate would need a second queue. |
+| Retrying the followers until the timeout | Rejected. Without a primary they can prove nothing new, and each retry costs up to three queries. |
+| **Holding the read in the router** (`HeldReads`) | Chosen. A held read sends nothing, and starts again when a primary answers. |
+
+The limit is that of writes: 5 s, after which a shard counts as down and its reads are refused at once. A budget counts back from the read's arrival, so waiting never makes an answer older than it may be.
+A read is not held if a restore blocks it, or if the router reaches the primary only through a gateway. Neither ends soon.
+
+## What failed
+
+The first version took a refusal as `overloaded` to be final. But the router itself causes that overload, by releasing every held read at once. Such a read is now tried again after the
+usual delay of 200 to 500 ms. The test of that found a second fault: a read kept its random draw for the throttle, so the unlucky 4% were refused on every retry. Each retry now draws again.
+
+`ReadPropertyTest` requires that lagging followers answer over 50 reads in a run, so that it cannot pass without that case. One seed fell to 24, because its sessions now wait where they used to be refused and
+move on. The run now continues past its 12,000 steps until it has those 50. Its seeds and assertions are the same.
+
+## Result
+
+`bench failover --shards 1 --gap 3000 --warm-up 10 --reads-per-shard 500`, one run each, on a machine at a load average of 90:
+
+| Death | Paying again | Failed reads | Slowest read |
+|---|---|---|---|
+| Crash | 1.25 s | 0 | 3.0 s |
+| Silent | 2.45 s | 0 | 3.5 s |
+
+The p99 of the reads was within 0.2 s of paying again. We did not find out what delayed the slowest. Two earlier runs with 1,500 reads a second refused most reads as `overloaded`, before the death too:
+their routers were starved, and had not finished their warm-up.
