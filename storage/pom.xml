@@ -9,7 +9,7 @@
     <version>0.7.0</version>
   </parent>
   <artifactId>payoutdb-storage</artifactId>
-  <description>The segmented log and the RocksDB key-value store.</description>
+  <description>The segmented log and the key-value store.</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,14 @@
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -17,7 +17,7 @@ import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
-import dev.payoutdb.server.node.state.StateCaches;
+import dev.payoutdb.server.node.state.StateStores;
 import dev.payoutdb.server.node.state.StateTables;
 import dev.payoutdb.server.node.state.store.PositionTable;
 import dev.payoutdb.server.node.state.store.RowTable;
@@ -52,8 +52,8 @@ class ArchitectureTest {
                     "..server.security",
                     "..server.transport",
                     "..storage.disk")
-            .or(nameMatching(".*\\.storage\\.kv\\.(Rocks|Caching|RowCache).*"))
-            .or(belongToAnyOf(BankProviderConfig.class, BankProviderFactory.class, StateCaches.class));
+            .or(nameMatching(".*\\.storage\\.kv\\.(Rocks|Caching|Row|RunIndex|MappedRows|SortedRows|MergedCursor).*"))
+            .or(belongToAnyOf(BankProviderConfig.class, BankProviderFactory.class, StateStores.class));
 
     /** The code that the simulation replays from a seed. A new package is included unless it is listed as an adapter. */
     private static final DescribedPredicate<JavaClass> PROTOCOL = resideInAnyPackage(

@@ -80,6 +80,9 @@ final class StateCommands {
                 description = "Default: ${DEFAULT-VALUE}.")
         int lookupCount;
 
+        @Option(names = "--rocksdb-only", description = "Measure the store of row_files_enabled=false.")
+        boolean usesOnlyRocksDb;
+
         @Override
         public Integer call() throws IOException {
             log.checkCounts();
@@ -88,7 +91,12 @@ final class StateCommands {
             Path directory = Files.createTempDirectory("payoutdb-state-");
             try {
                 Map<String, Double> figures = new StateBenchmark(
-                                log.payoutCount, log.accountCount, log.hasRandomKeys, gapSize, lookupCount)
+                                log.payoutCount,
+                                log.accountCount,
+                                log.hasRandomKeys,
+                                gapSize,
+                                lookupCount,
+                                !usesOnlyRocksDb)
                         .run(directory);
                 output.printResult(
                         figures,

@@ -2,14 +2,14 @@ package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.node.Node;
-import dev.payoutdb.server.node.state.StateCaches;
+import dev.payoutdb.server.node.state.StateStores;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link Node} on its journal and its RocksDB state. */
+/** Runs a {@link Node} on its journal and its state. */
 final class NodeService implements Service {
     private final LoopRuntime runtime;
     private final OpenNode opened;
@@ -28,8 +28,8 @@ final class NodeService implements Service {
         OpenLog log = OpenLog.open(directory, environment);
         KeyValueStore state = null;
         try {
-            RocksKeyValueStore files = RocksKeyValueStore.open(directory.getStatePath());
-            state = StateCaches.addCaches(files, directory.getStatePath());
+            RocksKeyValueStore files = StateStores.openStore(directory.getStatePath(), environment.getTopology());
+            state = StateStores.addCaches(files, directory.getStatePath(), environment.getTopology());
             return new OpenNode(log, state, files::verifyFiles, new Node(environment, log.store(), state));
         } catch (RuntimeException e) {
             // A failure to close is suppressed, so that the caller sees the original cause.

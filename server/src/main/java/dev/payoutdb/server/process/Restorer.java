@@ -4,8 +4,8 @@ import dev.payoutdb.core.proto.BackupId;
 import dev.payoutdb.core.proto.ClusterRecords;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.node.state.StateBackup;
+import dev.payoutdb.server.node.state.StateStores;
 import dev.payoutdb.storage.kv.KeyValueStore;
-import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ public final class Restorer {
             TopologyFile topology, String name, Path dataDirectory, BackupId backup, InputStream rows)
             throws IOException {
         try (DataDirectory directory = DataDirectory.create(dataDirectory, topology, topology.getProcess(name));
-                KeyValueStore store = RocksKeyValueStore.open(directory.getStatePath())) {
+                KeyValueStore store = StateStores.openStore(directory.getStatePath(), topology.toTopology())) {
             StateBackup.restoreRows(rows, backup, store);
         }
     }

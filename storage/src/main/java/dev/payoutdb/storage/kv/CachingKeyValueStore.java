@@ -67,6 +67,11 @@ public final class CachingKeyValueStore implements KeyValueStore {
     }
 
     @Override
+    public boolean needsSortedKeys(byte prefix) {
+        return store.needsSortedKeys(prefix);
+    }
+
+    @Override
     public void write(Iterable<Mutation> mutations) {
         // Each key leaves its cache before the store changes it, so that the write stays atomic.
         updateCaches(() -> store.write(Iterables.transform(mutations, mutation -> {

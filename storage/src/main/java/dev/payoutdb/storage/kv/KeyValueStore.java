@@ -23,8 +23,8 @@ public interface KeyValueStore extends AutoCloseable {
     }
 
     /**
-     * Applies {@code mutations} atomically, after it has taken the last of them. Their keys are distinct. Runs of sorted
-     * keys are faster to write, and a lazy iterable keeps a large write off the heap.
+     * Applies {@code mutations} after it has taken the last of them. Snapshots and crashes see all or none, and only a concurrent
+     * {@link #get} may see a part. Their keys are distinct. A lazy iterable keeps a large write off the heap.
      */
     void write(Iterable<Mutation> mutations);
 
@@ -34,7 +34,7 @@ public interface KeyValueStore extends AutoCloseable {
     /** Returns up to {@code limit} rows of {@code [startKey, endKey)}, in order. */
     List<Row> scan(byte[] startKey, byte[] endKey, int limit);
 
-    /** Returns the last {@code limit} rows of {@code [startKey, endKey)}, in descending order. */
+    /** Returns the last {@code limit} rows of {@code [startKey, endKey)}, in descending order. No table of a {@link RowLayout} supports it. */
     List<Row> scanBackward(byte[] startKey, byte[] endKey, int limit);
 
     Snapshot createSnapshot();

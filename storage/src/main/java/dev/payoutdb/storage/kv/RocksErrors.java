@@ -1,5 +1,9 @@
 package dev.payoutdb.storage.kv;
 
+import dev.payoutdb.storage.log.UnsupportedFormatException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -21,9 +25,25 @@ final class RocksErrors {
         Status status = error.getStatus();
         return status != null
                 && (status.getCode() == Status.Code.Corruption
-                        || (status.getCode() == Status.Code.IOError
-                                && LOST_DATA
-                                        .matcher(String.valueOf(error.getMessage()))
-                                        .find()));
+                        || (status.getCode() == Status.Code.IOError && isLostData(error)));
+    }
+
+    static boolean isLostData(Exception error) {
+        return LOST_DATA.matcher(String.valueOf(error.getMessage())).find();
+    }
+
+    static RuntimeException wrapFailure(String operationName, Path directory, Exception cause) {
+        String message = "Cannot %s the key-value store in directory=%s: %s"
+                .formatted(operationName, directory, cause.getMessage());
+        return switch (cause) {
+            case RocksDBException error
+            when isNewerFormat(error) ->
+                new UnsupportedFormatException(
+                        message
+                                + ". Run the release that wrote it. If none is newer, the file is damaged: move the directory away.");
+            case RocksDBException error when isDamage(error) -> new DamagedStoreException(message, error);
+            case IOException error -> new UncheckedIOException(message, error);
+            default -> new UncheckedIOException(message, new IOException(cause));
+        };
     }
 }

@@ -1,25 +1,22 @@
 package dev.payoutdb.storage.kv;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.payoutdb.core.proto.StoredRowFile;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.disk.DurableFiles;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.KeyValueStore.Row;
-import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +26,6 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
@@ -38,12 +34,11 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link KeyValueStore} on RocksDB. A crash leaves a prefix of whole writes because a batch goes into one
+ * A {@link KeyValueStore} on RocksDB, with some tables in {@link RowFiles} if it has a {@link RowLayout}. A crash leaves a prefix of whole writes because a batch goes into one
  * memtable, and atomic flushes enter the manifest in order.
  */
 public final class RocksKeyValueStore implements KeyValueStore {
@@ -52,40 +47,45 @@ public final class RocksKeyValueStore implements KeyValueStore {
     /** Lies among the database's files, so that their replacement removes it. */
     private static final String DAMAGE_MARKER_NAME = "DAMAGED";
 
-    private static final int LAZY_BATCH_RESERVED_BYTES = 64 << 20;
-    private static final int DIRECT_BUFFER_BYTES = 1 << 10;
     private static final Duration MANIFEST_CHANGE_DELAY = Duration.ofMillis(100);
 
     @FunctionalInterface
     interface Operation<T extends @Nullable Object> {
-        T run(RocksDB database) throws IOException, RocksDBException;
+        T run(RocksDatabase database) throws IOException, RocksDBException;
     }
 
     private final Path directory;
     private final RocksDirectories directories;
+    private final @Nullable RowLayout layout;
     private final RocksOptions options = new RocksOptions();
     /** Held exclusively to close the database, because a call on a closed native handle would crash the JVM. */
     private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
     private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
-    private @Nullable RocksDB database;
-    private volatile @Nullable RocksDB stagedDatabase;
+    private volatile @Nullable RocksDatabase database;
+    private volatile @Nullable RocksDatabase stagedDatabase;
     private volatile @Nullable String damage;
 
-    private RocksKeyValueStore(Path directory) {
+    private RocksKeyValueStore(Path directory, @Nullable RowLayout layout) {
         this.directory = directory;
+        this.layout = layout;
         directories = new RocksDirectories(directory);
     }
 
     /** Opens the store in {@code directory}, or creates an empty one. One process at a time can open it. */
     public static RocksKeyValueStore open(Path directory) {
+        return open(directory, null);
+    }
+
+    /** Also moves the tables of {@code layout} out of RocksDB. Those that are in row files stay there, whatever {@code layout} is. */
+    public static RocksKeyValueStore open(Path directory, @Nullable RowLayout layout) {
         try {
             Directories.createPrivateDirectory(directory);
             RocksLibrary.loadLibrary(directory);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot prepare the key-value store in directory=" + directory, e);
         }
-        RocksKeyValueStore store = new RocksKeyValueStore(directory);
+        RocksKeyValueStore store = new RocksKeyValueStore(directory, layout);
         try {
             store.openDatabase();
             store.directories.deleteCheckpoints();
@@ -93,57 +93,58 @@ public final class RocksKeyValueStore implements KeyValueStore {
         } catch (IOException | RocksDBException e) {
             store.close();
             throw store.wrapFailure("open", e);
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
         }
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return this.<byte @Nullable []>runOperation("read", handle -> handle.get(key));
+        RocksDatabase current = getDatabase();
+        RowFiles rowFiles = current.findRowFiles(RowLayout.getPrefix(key));
+        return rowFiles != null
+                ? current.get(rowFiles, key)
+                : this.<byte @Nullable []>runOperation(
+                        "read", open -> open.getHandle().get(key));
+    }
+
+    @Override
+    public boolean isCached(byte[] key) {
+        RowFiles rowFiles = findRowFiles(RowLayout.getPrefix(key));
+        return rowFiles != null && rowFiles.isCached(key);
+    }
+
+    @Override
+    public boolean needsSortedKeys(byte prefix) {
+        return findRowFiles(Byte.toUnsignedInt(prefix)) == null;
+    }
+
+    private @Nullable RowFiles findRowFiles(int prefix) {
+        RocksDatabase current = database;
+        return current == null ? null : current.findRowFiles(prefix);
+    }
+
+    /** Returns the database without a lock, unless it is being replaced. */
+    private RocksDatabase getDatabase() {
+        RocksDatabase current = database;
+        return current != null ? current : runOperation("read", open -> open);
     }
 
     @Override
     public void write(Iterable<Mutation> mutations) {
-        runOperation("write", handle -> {
-            writeBatch(handle, mutations);
+        runOperation("write", open -> {
+            open.write(mutations);
             return true;
         });
-    }
-
-    private void writeBatch(RocksDB handle, Iterable<Mutation> mutations) throws RocksDBException {
-        // Reserved pages take no memory until they are used, where growing a large batch would copy it.
-        try (WriteBatch batch = new WriteBatch(mutations instanceof Collection ? 0 : LAZY_BATCH_RESERVED_BYTES);
-                Arena arena = Arena.ofConfined()) {
-            // The JNI layer allocates and copies each array, and reads a direct buffer in place.
-            ByteBuffer keyBuffer = arena.allocate(DIRECT_BUFFER_BYTES).asByteBuffer();
-            ByteBuffer valueBuffer = arena.allocate(DIRECT_BUFFER_BYTES).asByteBuffer();
-            for (Mutation mutation : mutations) {
-                byte[] value = mutation.value();
-                if (value == null) {
-                    batch.delete(mutation.key());
-                } else if (Math.max(mutation.key().length, value.length) <= DIRECT_BUFFER_BYTES) {
-                    batch.put(
-                            keyBuffer.clear().put(mutation.key()).flip(),
-                            valueBuffer.clear().put(value).flip());
-                } else {
-                    batch.put(mutation.key(), value);
-                }
-            }
-            handle.write(options.getWriteOptions(), batch);
-        }
     }
 
     @Override
     public void flush() {
-        runOperation("flush", handle -> {
-            flushMemtables(handle);
+        runOperation("flush", open -> {
+            open.flush();
             return true;
         });
-    }
-
-    private static void flushMemtables(RocksDB handle) throws RocksDBException {
-        try (FlushOptions flushOptions = new FlushOptions()) {
-            handle.flush(flushOptions.setWaitForFlush(true));
-        }
     }
 
     @Override
@@ -151,12 +152,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
         if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
             return List.of();
         }
-        return runOperation("scan", handle -> {
-            try (Slice upperBound = new Slice(endKey);
-                    ReadOptions readOptions = new ReadOptions()) {
-                return readRows(handle, readOptions.setIterateUpperBound(upperBound), startKey, limit);
-            }
-        });
+        return runOperation("scan", open -> open.scan(startKey, endKey, limit));
     }
 
     @Override
@@ -164,7 +160,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
         if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
             return List.of();
         }
-        return runOperation("scan", handle -> {
+        return runOperation("scan", open -> {
+            checkArgument(open.isOnlyInRocks(startKey, endKey), "The tables in row files cannot be scanned backward");
+            RocksDB handle = open.getHandle();
             try (Slice lowerBound = new Slice(startKey);
                     Slice upperBound = new Slice(endKey);
                     ReadOptions readOptions = new ReadOptions();
@@ -182,8 +180,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
     @Override
     public Snapshot createSnapshot() {
-        return runOperation("snapshot", handle -> {
-            RocksSnapshot snapshot = new RocksSnapshot(handle.getSnapshot());
+        return runOperation("snapshot", open -> {
+            RocksSnapshot snapshot = new RocksSnapshot(open.createView());
             openSnapshots.add(snapshot);
             return snapshot;
         });
@@ -192,7 +190,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     @Override
     public void writeStaged(Iterable<Mutation> mutations) {
         runOnStaged("write the staged rows of", staged -> {
-            writeBatch(staged, mutations);
+            staged.write(mutations);
             return true;
         });
     }
@@ -203,18 +201,17 @@ public final class RocksKeyValueStore implements KeyValueStore {
             return List.of();
         }
         return runOnStaged("scan the staged rows of", staged -> {
-            try (ReadOptions readOptions = new ReadOptions()) {
-                return readPage(staged, readOptions, startKey, maxBytes);
+            try (RocksDatabase.View view = staged.createView()) {
+                return view.readPage(startKey, maxBytes);
             }
         });
     }
 
     private <T> T runOnStaged(String name, Operation<T> operation) {
         return runOnOtherFiles(name, _ -> {
-            RocksDB staged = stagedDatabase;
+            RocksDatabase staged = stagedDatabase;
             if (staged == null) {
-                staged = RocksDB.open(
-                        options.getDatabaseOptions(), directories.createStaged().toString());
+                staged = RocksDatabase.open(directories.createStaged(), options, layout, (_, _) -> {});
                 stagedDatabase = staged;
             }
             return operation.run(staged);
@@ -223,9 +220,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
     /** Damage among staged or copied files does not count as the store's. */
     <T> T runOnOtherFiles(String name, Operation<T> operation) {
-        return runOperation(name, handle -> {
+        return runOperation(name, open -> {
             try {
-                return operation.run(handle);
+                return operation.run(open);
             } catch (RocksDBException e) {
                 throw wrapFailure(name, e);
             }
@@ -249,12 +246,38 @@ public final class RocksKeyValueStore implements KeyValueStore {
      */
     public void verifyFiles(LongConsumer onVerified) {
         onVerified.accept(runOperation("verify", this::verifyManifest));
-        for (LiveFileMetaData table : runOperation("verify", RocksDB::getLiveFilesMetaData)) {
-            onVerified.accept(runOperation("verify", handle -> verifyTable(handle, table)));
+        for (LiveFileMetaData table :
+                runOperation("verify", open -> open.getHandle().getLiveFilesMetaData())) {
+            onVerified.accept(runOperation("verify", open -> verifyTable(open, table)));
+        }
+        RocksDatabase verified = getDatabase();
+        RowFiles rowFiles = verified.getRowFiles();
+        if (rowFiles != null) {
+            rowFiles.getVersions()
+                    .peekFiles()
+                    .listFiles()
+                    .forEach((file, stored) -> verifyRowFile(verified, rowFiles, file, stored, onVerified));
         }
     }
 
-    private long verifyManifest(RocksDB handle) throws IOException, RocksDBException {
+    private void verifyRowFile(
+            RocksDatabase verified, RowFiles rowFiles, RowFile file, StoredRowFile stored, LongConsumer onVerified) {
+        try {
+            RowFileVerifier.findDamage(
+                            directories.resolveFile(file.getName()),
+                            stored.getByteCount(),
+                            stored.getChecksum(),
+                            onVerified)
+                    // A compaction may have deleted the file.
+                    .filter(_ -> rowFiles.getVersions().peekFiles().listFiles().containsKey(file))
+                    .ifPresent(description -> recordDamage(verified, description));
+        } catch (IOException e) {
+            throw wrapFailure("verify", e);
+        }
+    }
+
+    private long verifyManifest(RocksDatabase open) throws IOException, RocksDBException {
+        RocksDB handle = open.getHandle();
         RocksDB.LiveFiles files = handle.getLiveFiles(false);
         Path manifest = findManifest(files);
         Optional<String> description = RocksFiles.findManifestDamage(manifest, files.manifestFileSize);
@@ -262,7 +285,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
             // RocksDB changes the file CURRENT shortly before it lists a new manifest.
             Uninterruptibles.sleepUninterruptibly(MANIFEST_CHANGE_DELAY);
             if (manifest.equals(findManifest(handle.getLiveFiles(false)))) {
-                recordDamage(handle, description.get());
+                recordDamage(open, description.get());
             }
         }
         return files.manifestFileSize;
@@ -275,7 +298,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
                 .orElseThrow());
     }
 
-    private long verifyTable(RocksDB handle, LiveFileMetaData table) throws RocksDBException {
+    private long verifyTable(RocksDatabase open, LiveFileMetaData table) throws RocksDBException {
+        RocksDB handle = open.getHandle();
         Path file = directories.resolveFile(table.fileName());
         try {
             RocksFiles.verifyTable(file);
@@ -286,14 +310,15 @@ public final class RocksKeyValueStore implements KeyValueStore {
             // A compaction may have deleted the table.
             if (handle.getLiveFilesMetaData().stream()
                     .anyMatch(live -> live.fileName().equals(table.fileName()))) {
-                recordDamage(handle, "file=%s: %s".formatted(file, e.getMessage()));
+                recordDamage(open, "file=%s: %s".formatted(file, e.getMessage()));
             }
         }
         return table.size();
     }
 
-    private synchronized void recordDamage(RocksDB handle, String description) {
-        if (damage != null) {
+    /** Any thread may call it without the handle's lock, so it ignores a database that is being closed. */
+    private synchronized void recordDamage(RocksDatabase damaged, String description) {
+        if (damage != null || !damaged.equals(database)) {
             return;
         }
         damage = description;
@@ -301,9 +326,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
         try {
             DurableFiles.writePrivateFile(directories.resolveFile(DAMAGE_MARKER_NAME), description);
             // A compaction that read the damage would make RocksDB refuse all further writes.
-            handle.setOptions(MutableColumnFamilyOptions.builder()
-                    .setDisableAutoCompactions(true)
-                    .build());
+            damaged.getHandle()
+                    .setOptions(MutableColumnFamilyOptions.builder()
+                            .setDisableAutoCompactions(true)
+                            .build());
         } catch (IOException | RocksDBException e) {
             LOG.warn("Cannot mark the key-value store in directory={} as damaged", directory, e);
         }
@@ -324,9 +350,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
         handleLock.writeLock().lock();
         try {
             runOperation("replace", _ -> {
-                RocksDB staged = stagedDatabase;
+                RocksDatabase staged = stagedDatabase;
                 if (staged != null) {
-                    flushMemtables(staged);
+                    staged.flush();
                 }
                 closeDatabases();
                 directories.retireCurrent(archive);
@@ -365,49 +391,49 @@ public final class RocksKeyValueStore implements KeyValueStore {
         }
         Path marker = current.resolve(DAMAGE_MARKER_NAME);
         damage = Files.exists(marker) ? new String(Files.readAllBytes(marker), StandardCharsets.UTF_8) : null;
-        database = RocksDB.open(
-                options.getDatabaseOptions().setDisableAutoCompactions(damage != null), current.toString());
+        options.getDatabaseOptions().setDisableAutoCompactions(damage != null);
+        // Moving a damaged table to row files would fail, so that waits for the repair.
+        database = RocksDatabase.open(current, options, damage == null ? layout : null, this::recordDamage);
         options.getDatabaseOptions().setDisableAutoCompactions(false);
     }
 
     private void closeDatabases() throws RocksDBException {
-        RocksDB handle = database;
-        if (handle != null) {
+        RocksDatabase current = database;
+        if (current != null) {
             List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
-            database = null;
+            synchronized (this) {
+                database = null;
+            }
             try {
                 closeStagedDatabase();
             } finally {
-                if (damage == null) {
-                    handle.closeE();
-                } else {
-                    // RocksDB repeats a background error here, which must not prevent the replacement.
-                    handle.close();
-                }
+                // RocksDB repeats a background error here, which must not prevent the replacement.
+                current.close(damage != null);
             }
         }
     }
 
     void closeStagedDatabase() throws RocksDBException {
-        RocksDB staged = stagedDatabase;
+        RocksDatabase staged = stagedDatabase;
         if (staged != null) {
             stagedDatabase = null;
-            staged.closeE();
+            staged.close(false);
         }
     }
 
     <T extends @Nullable Object> T runOperation(String name, Operation<T> operation) {
         handleLock.readLock().lock();
         try {
-            RocksDB handle = database;
-            if (handle == null) {
+            RocksDatabase current = database;
+            if (current == null) {
                 throw new IllegalStateException("The key-value store in directory=%s is closed".formatted(directory));
             }
-            return operation.run(handle);
+            return operation.run(current);
         } catch (IOException | RocksDBException e) {
             RuntimeException failure = wrapFailure(name, e);
-            if (failure instanceof DamagedStoreException && database != null) {
-                recordDamage(database, String.valueOf(e.getMessage()));
+            RocksDatabase current = database;
+            if (failure instanceof DamagedStoreException && current != null) {
+                recordDamage(current, String.valueOf(e.getMessage()));
             }
             throw failure;
         } finally {
@@ -415,69 +441,23 @@ public final class RocksKeyValueStore implements KeyValueStore {
         }
     }
 
-    private static List<Row> readRows(RocksDB handle, ReadOptions readOptions, byte[] startKey, int limit)
-            throws RocksDBException {
-        List<Row> rows = new ArrayList<>();
-        try (RocksIterator iterator = handle.newIterator(readOptions)) {
-            for (iterator.seek(startKey); rows.size() < limit && iterator.isValid(); iterator.next()) {
-                rows.add(new Row(iterator.key(), iterator.value()));
-            }
-            // An iterator also becomes invalid on a checksum mismatch, which must not look like the last row.
-            iterator.status();
-        }
-        return rows;
-    }
-
-    private static List<Row> readPage(RocksDB handle, ReadOptions readOptions, byte[] startKey, int maxBytes)
-            throws RocksDBException {
-        List<Row> rows = new ArrayList<>();
-        try (RocksIterator iterator = handle.newIterator(readOptions.setFillCache(false))) {
-            long totalBytes = 0;
-            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-                Row row = new Row(iterator.key(), iterator.value());
-                rows.add(row);
-                totalBytes += row.key().length + row.value().length;
-                if (totalBytes >= maxBytes) {
-                    break;
-                }
-            }
-            if (rows.isEmpty()) {
-                iterator.status();
-            }
-        }
-        return rows;
-    }
-
     private RuntimeException wrapFailure(String operationName, Exception cause) {
-        String message = "Cannot %s the key-value store in directory=%s: %s"
-                .formatted(operationName, directory, cause.getMessage());
-        return switch (cause) {
-            case RocksDBException error
-            when RocksErrors.isNewerFormat(error) ->
-                new UnsupportedFormatException(
-                        message
-                                + ". Run the release that wrote it. If none is newer, the file is damaged: move the directory away.");
-            case RocksDBException error when RocksErrors.isDamage(error) -> new DamagedStoreException(message, error);
-            case IOException error -> new UncheckedIOException(message, error);
-            default -> new UncheckedIOException(message, new IOException(cause));
-        };
+        return RocksErrors.wrapFailure(operationName, directory, cause);
     }
 
     private final class RocksSnapshot implements Snapshot {
-        private final org.rocksdb.Snapshot snapshot;
+        private final RocksDatabase.View view;
 
-        RocksSnapshot(org.rocksdb.Snapshot snapshot) {
-            this.snapshot = snapshot;
+        RocksSnapshot(RocksDatabase.View view) {
+            this.view = view;
         }
 
         @Override
         public List<Row> scan(byte[] startKey, int maxBytes) {
-            return runOperation("scan", handle -> {
+            return runOperation("scan", _ -> {
                 synchronized (this) {
                     checkState(openSnapshots.contains(this), "The snapshot is closed");
-                    try (ReadOptions readOptions = new ReadOptions()) {
-                        return readPage(handle, readOptions.setSnapshot(snapshot), startKey, maxBytes);
-                    }
+                    return view.readPage(startKey, maxBytes);
                 }
             });
         }
@@ -488,7 +468,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
             try {
                 synchronized (this) {
                     if (openSnapshots.remove(this)) {
-                        requireNonNull(database).releaseSnapshot(snapshot);
+                        view.close();
                     }
                 }
             } finally {

@@ -7,6 +7,8 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.proto.StoreFile;
+import dev.payoutdb.core.proto.StoredRowFile;
+import dev.payoutdb.core.proto.StoredRun;
 import dev.payoutdb.storage.disk.Directories;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.StoreFiles.Checkpoint;
@@ -18,11 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.regex.Pattern;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -30,7 +37,7 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.Status;
 
-/** Checkpoints as hard links to RocksDB's tables, and the copy of another store's checkpoint. */
+/** Checkpoints as hard links to RocksDB's tables and to the row files, and the copy of another store's checkpoint. */
 final class RocksStoreFiles implements StoreFiles {
     private static final Pattern FILE_NAME = Pattern.compile("\\d+\\.sst|MANIFEST-\\d+|CURRENT");
     private static final String TABLE_SUFFIX = ".sst";
@@ -38,7 +45,7 @@ final class RocksStoreFiles implements StoreFiles {
     /** A table ends with its properties, which include its unique ID. */
     private static final int FINGERPRINT_BYTES = 16 << 10;
 
-    private static final int STAGED_WRITE_ROW_COUNT = 500;
+    private static final int STAGED_WRITE_ROW_COUNT = 5_000;
 
     private final RocksKeyValueStore store;
     private final RocksDirectories directories;
@@ -50,11 +57,9 @@ final class RocksStoreFiles implements StoreFiles {
 
     @Override
     public Checkpoint createCheckpoint() {
-        return store.runOperation("create a checkpoint of", handle -> {
+        return store.runOperation("create a checkpoint of", database -> {
             Path directory = directories.chooseCheckpointPath();
-            try (org.rocksdb.Checkpoint checkpoint = org.rocksdb.Checkpoint.create(handle)) {
-                checkpoint.createCheckpoint(directory.toString());
-            }
+            List<StoreFile> rowFiles = linkFiles(database, directory);
             List<StoreFile> files = new ArrayList<>();
             for (Path file : MoreFiles.listFiles(directory)) {
                 if (FILE_NAME.matcher(file.getFileName().toString()).matches()) {
@@ -63,8 +68,45 @@ final class RocksStoreFiles implements StoreFiles {
             }
             // The oldest tables come first, because a later checkpoint is the most likely to have them too.
             files.sort(Comparator.comparing(StoreFile::getName));
+            files.addAll(0, rowFiles);
             return new LinkedCheckpoint(directory, List.copyOf(files));
         });
+    }
+
+    /** Fills {@code directory}, and returns its row files. The fingerprint of a row file is its checksum. */
+    private List<StoreFile> linkFiles(RocksDatabase database, Path directory) throws IOException, RocksDBException {
+        RowFiles rowFiles = database.getRowFiles();
+        if (rowFiles == null) {
+            linkTables(database, directory);
+            return List.of();
+        }
+        // The checkpoint flushes too, but writes wait for that.
+        database.flush();
+        Lock commitLock = rowFiles.getVersions().getCommitLock();
+        commitLock.lock();
+        try {
+            linkTables(database, directory);
+            List<StoreFile> files = new ArrayList<>();
+            for (Map.Entry<RowFile, StoredRowFile> file :
+                    rowFiles.getVersions().peekFiles().listFiles().entrySet()) {
+                String name = file.getKey().getName();
+                Files.createLink(directory.resolve(name), directories.resolveFile(name));
+                files.add(StoreFile.newBuilder()
+                        .setName(name)
+                        .setByteCount(file.getValue().getByteCount())
+                        .setFingerprint(file.getValue().getChecksum())
+                        .build());
+            }
+            return files;
+        } finally {
+            commitLock.unlock();
+        }
+    }
+
+    private static void linkTables(RocksDatabase database, Path directory) throws RocksDBException {
+        try (org.rocksdb.Checkpoint checkpoint = org.rocksdb.Checkpoint.create(database.getHandle())) {
+            checkpoint.createCheckpoint(directory.toString());
+        }
     }
 
     private static StoreFile describeFile(Path file) throws IOException {
@@ -85,7 +127,13 @@ final class RocksStoreFiles implements StoreFiles {
             Set<StoreFile> missing = new LinkedHashSet<>(files);
             Directories.createPrivateDirectory(directories.getCopyPath());
             for (Path file : MoreFiles.listFiles(directories.getCopyPath())) {
-                if (!isTable(file) || !missing.remove(describeFile(file))) {
+                String name = file.getFileName().toString();
+                // A row file has a random name, and only a log changes.
+                boolean isComplete = RowFile.isRowFile(name)
+                        ? !RowFile.Kind.LOG.matchesName(name)
+                                && missing.removeIf(listed -> listed.getName().equals(name))
+                        : isTable(file) && missing.remove(describeFile(file));
+                if (!isComplete) {
                     Files.delete(file);
                 }
             }
@@ -110,10 +158,7 @@ final class RocksStoreFiles implements StoreFiles {
                 channel.force(true);
             }
             Path target = resolveFile(directories.getCopyPath(), file.getName());
-            if (!describeFile(getPartialPath(file)).toBuilder()
-                    .setName(file.getName())
-                    .build()
-                    .equals(file)) {
+            if (!matchesSource(getPartialPath(file), file)) {
                 throw new RocksDBException(
                         "file=%s differs from its source".formatted(target),
                         new Status(Status.Code.Corruption, Status.SubCode.None, ""));
@@ -123,6 +168,16 @@ final class RocksStoreFiles implements StoreFiles {
             }
             return Files.move(getPartialPath(file), target, StandardCopyOption.ATOMIC_MOVE);
         });
+    }
+
+    private static boolean matchesSource(Path copy, StoreFile source) throws IOException {
+        return RowFile.isRowFile(source.getName())
+                ? RowFileVerifier.findDamage(copy, source.getByteCount(), (int) source.getFingerprint(), _ -> {})
+                        .isEmpty()
+                : describeFile(copy).toBuilder()
+                        .setName(source.getName())
+                        .build()
+                        .equals(source);
     }
 
     @Override
@@ -144,6 +199,8 @@ final class RocksStoreFiles implements StoreFiles {
                     .toList()) {
                 if (isTable(file)) {
                     stageRows(file);
+                } else if (RowFile.Kind.RUN.matchesName(file.getFileName().toString())) {
+                    stageRun(file);
                 }
                 Files.delete(file);
             }
@@ -161,10 +218,32 @@ final class RocksStoreFiles implements StoreFiles {
                 while (iterator.isValid()) {
                     List<Mutation> rows = new ArrayList<>();
                     for (; iterator.isValid() && rows.size() < STAGED_WRITE_ROW_COUNT; iterator.next()) {
-                        rows.add(new Mutation(iterator.key(), iterator.value()));
+                        if (!Arrays.equals(iterator.key(), RocksDatabase.getManifestKey())) {
+                            rows.add(new Mutation(iterator.key(), iterator.value()));
+                        }
                     }
                     store.writeStaged(rows);
                 }
+            }
+        }
+    }
+
+    private void stageRun(Path path) throws IOException {
+        StoredRowFile stored = StoredRowFile.newBuilder()
+                .setId(HexFormat.fromHexDigitsToLong(MoreFiles.getNameWithoutExtension(path)))
+                .setByteCount(Files.size(path))
+                .build();
+        try (RowDirectory directory = new RowDirectory(directories.getCopyPath(), new SecureRandom())) {
+            RowCursor cursor = new RowRun(
+                            directory.openFile(RowFile.Kind.RUN, stored),
+                            StoredRun.newBuilder().setFile(stored).build())
+                    .openCursor(new byte[0]);
+            for (Mutation row = cursor.readNext(); row != null; ) {
+                List<Mutation> rows = new ArrayList<>();
+                for (; row != null && rows.size() < STAGED_WRITE_ROW_COUNT; row = cursor.readNext()) {
+                    rows.add(row);
+                }
+                store.writeStaged(rows);
             }
         }
     }
@@ -178,7 +257,10 @@ final class RocksStoreFiles implements StoreFiles {
     }
 
     private static Path resolveFile(Path directory, String name) {
-        checkArgument(FILE_NAME.matcher(name).matches(), "name=%s is not that of a store's file", name);
+        checkArgument(
+                FILE_NAME.matcher(name).matches() || RowFile.isRowFile(name),
+                "name=%s is not that of a store's file",
+                name);
         return directory.resolve(name);
     }
 
@@ -205,7 +287,12 @@ final class RocksStoreFiles implements StoreFiles {
             return store.runOperation("read a checkpoint of", _ -> {
                 try (RandomAccessFile file =
                         new RandomAccessFile(resolveFile(directory, name).toFile(), "r")) {
-                    byte[] bytes = new byte[Math.clamp(file.length() - offset, 0, maxBytes)];
+                    // A linked log keeps growing.
+                    long listedBytes = files.stream()
+                            .filter(listed -> listed.getName().equals(name))
+                            .mapToLong(StoreFile::getByteCount)
+                            .sum();
+                    byte[] bytes = new byte[Math.clamp(Math.min(file.length(), listedBytes) - offset, 0, maxBytes)];
                     file.seek(offset);
                     file.readFully(bytes);
                     return UnsafeByteOperations.unsafeWrap(bytes);

@@ -23,7 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kills a writer, and removes what its system calls have not made durable: unsynced bytes, and files with unsynced names. */
 class RocksPowerLossTest {
@@ -36,8 +36,8 @@ class RocksPowerLossTest {
     Path temporaryDirectory;
 
     @ParameterizedTest
-    @ValueSource(ints = {EndlessWriter.FLUSHED_BATCH, 12, 60})
-    void keepsAPrefixOfWholeBatchesThatIncludesTheFlushedOnes(int lastBatch) throws Exception {
+    @CsvSource({"2, false", "12, false", "60, false", "2, true", "13, true", "40, true"})
+    void keepsAPrefixOfWholeBatchesThatIncludesTheFlushedOnes(int lastBatch, boolean usesRowFiles) throws Exception {
         assumeTrue(
                 new ProcessBuilder("sh", "-c", "strace -o /dev/null true")
                                 .start()
@@ -56,6 +56,9 @@ class RocksPowerLossTest {
                                 "-s0",
                                 "-etrace=write,fsync,fdatasync",
                                 "-o" + traceFile));
+        if (usesRowFiles) {
+            builder.command().add("row-files");
+        }
         Process tracer = builder.start();
         try (BufferedReader output = tracer.inputReader(StandardCharsets.UTF_8)) {
             assertThat(output.lines().anyMatch(Integer.toString(lastBatch)::equals))
@@ -82,7 +85,11 @@ class RocksPowerLossTest {
         Map<Path, Long> writtenBytes = new HashMap<>();
         Map<Path, Long> syncedBytes = new HashMap<>();
         Set<Path> durableNames = new HashSet<>();
-        for (String line : Files.readAllLines(traceFile)) {
+        // strace breaks the line of a call that another thread's call overlaps.
+        for (String line : Files.readString(traceFile)
+                .replace(" <unfinished ...>\n", "")
+                .lines()
+                .toList()) {
             Matcher call = SYSTEM_CALL.matcher(line);
             if (!call.find() || !Path.of(call.group(2)).startsWith(realDirectory)) {
                 continue;

@@ -21,6 +21,7 @@ class LargeShardIT extends AbstractClusterTest {
         ClusterOptions options = createOptions()
                 .setLatencyEnabled(false)
                 .putSetting(Setting.FILE_COPY_MIN_POSITIONS, HISTORY_PAYOUT_COUNT)
+                .putSetting(Setting.ROW_TAIL_BYTES, 64 << 10)
                 .putSetting(Setting.PREFETCH_MIN_POSITIONS, HISTORY_PAYOUT_COUNT);
         startCluster(options);
         scenario.awaitReplication(0);

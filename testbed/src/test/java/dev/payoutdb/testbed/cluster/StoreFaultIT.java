@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +80,30 @@ class StoreFaultIT extends AbstractClusterTest {
         MoreFiles.deleteRecursively(getStore(FIRST_PRIMARY).resolve("log"), RecursiveDeleteOption.ALLOW_INSECURE);
         scenario.awaitSignedOffLedger(0, epoch);
         assertThat(cluster.isRunning(FIRST_PRIMARY)).isFalse();
+        load.stop();
+        assertPromisesKept();
+    }
+
+    @Test
+    void repairsAFlippedBitInEachKindOfRowFile() throws IOException {
+        startCluster(
+                createOptions().putSetting(Setting.ROW_FILES_ENABLED, 1).putSetting(Setting.ROW_TAIL_BYTES, 64 << 10));
+        payNewPayroll();
+        scenario.awaitReplication(0);
+        Map<String, String> suffixByNode =
+                Map.of(FIRST_STANDBY, ".rows", "node-0-2", ".run", "node-0-3", ".filter", "node-0-4", ".index");
+
+        for (Map.Entry<String, String> node : suffixByNode.entrySet()) {
+            // A running node may replace the file at any time.
+            cluster.terminate(node.getKey());
+            flipBit(findLargestFile(node.getKey(), node.getValue()), 100);
+            cluster.start(node.getKey());
+        }
+        Load load = startLoad();
+
+        for (String node : suffixByNode.keySet()) {
+            awaitCondition("store_repaired", node);
+        }
         load.stop();
         assertPromisesKept();
     }

@@ -11,13 +11,12 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.StateCaches;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.StateStores;
 import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.transport.NettyEventLoop;
 import dev.payoutdb.storage.disk.FileDisk;
 import dev.payoutdb.storage.kv.KeyValueStore;
-import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import dev.payoutdb.storage.log.JournalLogStore;
 import dev.payoutdb.storage.log.LogStore;
 import dev.payoutdb.storage.log.ShardLog;
@@ -83,8 +82,9 @@ final class OfflineStore implements AutoCloseable {
 
     /** Opens a node's state, and applies its committed log. */
     void openState() {
-        KeyValueStore opened =
-                StateCaches.addCaches(RocksKeyValueStore.open(getStatePath(directory)), getStatePath(directory));
+        Path path = getStatePath(directory);
+        KeyValueStore opened = StateStores.addCaches(
+                StateStores.openStore(path, environment.getTopology()), path, environment.getTopology());
         rows = opened;
         stateMachine = call(() -> new StateMachine(environment, SHARD, logStore.getLog(SHARD), opened));
         applyChunks(List.of());

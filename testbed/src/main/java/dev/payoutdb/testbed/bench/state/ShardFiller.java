@@ -91,12 +91,12 @@ public record ShardFiller(long payoutCount, int accountCount, boolean hasRandomK
                 () -> log.createBlocks(firstBlock, Math.min(blockCount, firstBlock + BLOCKS_PER_STEP)));
     }
 
-    /** RocksDB never changes a table, but it appends to its other files. */
+    /** The store never changes a table, a run or an index, but it appends to its other files. */
     private static void copyState(Path source, Path target) throws IOException {
         MoreFiles.deleteDirectoryContents(target.resolve("current"), RecursiveDeleteOption.ALLOW_INSECURE);
         for (Path file : MoreFiles.listFiles(source.resolve("current"))) {
             Path copy = target.resolve(source.relativize(file));
-            if (file.toString().endsWith(".sst")) {
+            if (file.toString().matches(".*\\.(sst|run|filter|index)")) {
                 Files.createLink(copy, file);
             } else {
                 Files.copy(file, copy);

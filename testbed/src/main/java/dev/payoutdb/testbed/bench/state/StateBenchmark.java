@@ -22,14 +22,19 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Measures one follower's state alone: applying the log, applying a gap, opening the store, and lookups. */
-public record StateBenchmark(long payoutCount, int accountCount, boolean hasRandomKeys, int gapSize, int lookupCount) {
+public record StateBenchmark(
+        long payoutCount, int accountCount, boolean hasRandomKeys, int gapSize, int lookupCount, boolean usesRowFiles) {
     private static final int GAP_COUNT = 5;
     private static final int BLOCKS_PER_FETCH = 2;
 
     /** Runs in the empty {@code directory}, and returns the figures by name. */
     public Map<String, Double> run(Path directory) throws IOException {
         Topology topology = new Topology(
-                "benchmark", List.of("witnesses"), List.of(), false, Map.of(Setting.STATE_WRITE_INTERVAL_MS, 0L));
+                "benchmark",
+                List.of("witnesses"),
+                List.of(),
+                false,
+                Map.of(Setting.STATE_WRITE_INTERVAL_MS, 0L, Setting.ROW_FILES_ENABLED, usesRowFiles ? 1L : 0L));
         List<LogChunk> epochStart = SyntheticLog.createEpochStart();
         SyntheticLog log = new SyntheticLog(Protos.getLastPoint(epochStart.getLast()), accountCount, hasRandomKeys);
         Map<String, Double> figures = new LinkedHashMap<>();
@@ -48,11 +53,13 @@ public record StateBenchmark(long payoutCount, int accountCount, boolean hasRand
                     "recent_lookup_us",
                     measureLookups(store, log, Math.max(0, storedCount - accountCount), storedCount));
         }
-        figures.put("disk_bytes_per_payout", (double) sumFileSizes(OfflineStore.getStatePath(directory)) / storedCount);
         long startNanos = System.nanoTime();
         try (OfflineStore store = new OfflineStore(directory, topology)) {
             store.openState();
             figures.put("open_ms", (System.nanoTime() - startNanos) / 1e6);
+            // Opening has deleted the output of an interrupted merge.
+            figures.put(
+                    "disk_bytes_per_payout", (double) sumFileSizes(OfflineStore.getStatePath(directory)) / storedCount);
             figures.put("uncached_lookup_us", measureLookups(store, log, 0, storedCount));
             figures.put("absent_lookup_us", measureLookups(store, log, storedCount, storedCount + lookupCount));
         }

@@ -1,0 +1,133 @@
+package dev.payoutdb.storage.kv;
+
+import dev.payoutdb.core.proto.RowManifest;
+import dev.payoutdb.core.proto.StoredRowFile;
+import dev.payoutdb.core.proto.StoredRun;
+import dev.payoutdb.core.proto.StoredRunIndex;
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The open files of one {@link RowManifest}. Each list has its oldest element first, and never changes. Only the last tail grows. */
+record RowFileSet(RowLog.Extent residentLog, List<RowLog.Extent> tails, List<RowRun> runs, List<RunIndex> indexes) {
+    static RowFileSet create(RowDirectory directory) throws IOException {
+        return new RowFileSet(
+                RowLog.create(directory).sync(),
+                List.of(RowLog.create(directory).sync()),
+                List.of(),
+                List.of());
+    }
+
+    static RowFileSet open(RowDirectory directory, RowManifest manifest, KeyHasher hasher) throws IOException {
+        List<RowLog.Extent> tails = new ArrayList<>();
+        for (StoredRowFile tail : manifest.getTailsList()) {
+            tails.add(RowLog.open(directory, tail, hasher));
+        }
+        List<RowRun> runs = new ArrayList<>();
+        for (StoredRun run : manifest.getRunsList()) {
+            runs.add(new RowRun(directory.openFile(RowFile.Kind.RUN, run.getFile()), run));
+        }
+        List<RunIndex> indexes = new ArrayList<>();
+        for (StoredRunIndex index : manifest.getIndexesList()) {
+            indexes.add(new RunIndex(
+                    directory.openFile(RowFile.Kind.FILTER, index.getFilter()),
+                    directory.openFile(RowFile.Kind.INDEX, index.getEntries()),
+                    index));
+        }
+        return new RowFileSet(RowLog.open(directory, manifest.getResidentLog(), hasher), tails, runs, indexes);
+    }
+
+    RowManifest describe(RowManifest constants) {
+        RowManifest.Builder manifest = constants.toBuilder().setResidentLog(residentLog.stored());
+        tails.forEach(tail -> manifest.addTails(tail.stored()));
+        runs.forEach(run -> manifest.addRuns(run.getStored()));
+        indexes.forEach(index -> manifest.addIndexes(index.getStored()));
+        return manifest.build();
+    }
+
+    /** Returns all files, beginning with those that last longest. */
+    Map<RowFile, StoredRowFile> listFiles() {
+        Map<RowFile, StoredRowFile> files = new LinkedHashMap<>();
+        runs.forEach(run -> files.put(run.getFile(), run.getStored().getFile()));
+        for (RunIndex index : indexes) {
+            files.put(index.getEntryFile(), index.getStored().getEntries());
+            files.put(index.getFilterFile(), index.getStored().getFilter());
+        }
+        tails.forEach(tail -> files.put(tail.rows().file(), tail.stored()));
+        files.put(residentLog.rows().file(), residentLog.stored());
+        return files;
+    }
+
+    @Nullable
+    Mutation findHistoryRow(byte[] key, long hash) throws IOException {
+        for (int tailIndex = tails.size() - 1; tailIndex >= 0; tailIndex--) {
+            Mutation row = tails.get(tailIndex).log().findRow(key, hash);
+            if (row != null) {
+                return row;
+            }
+        }
+        for (int index = indexes.size() - 1; index >= 0; index--) {
+            long[] entries = indexes.get(index).findEntries(hash);
+            for (int entryIndex = entries.length - 1; entryIndex >= 0; entryIndex--) {
+                Mutation row =
+                        getRun(RunIndex.getRunNumber(entries[entryIndex])).findRow(key);
+                if (row != null) {
+                    return row;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns the run that has {@code number}, or into which that run was merged. */
+    private RowRun getRun(int number) {
+        int low = 0;
+        for (int high = runs.size() - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (runs.get(middle).getStored().getNumber() < number) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return runs.get(low);
+    }
+
+    /** Returns a copy of {@code list} with {@code replacements} instead of the elements in {@code [start, end)}. */
+    static <T> List<T> replaceRange(List<T> list, int start, int end, List<T> replacements) {
+        List<T> copy = new ArrayList<>(list);
+        copy.subList(start, end).clear();
+        copy.addAll(start, replacements);
+        return copy;
+    }
+
+    static <T> List<T> append(List<T> list, T element) {
+        return replaceRange(list, list.size(), list.size(), List.of(element));
+    }
+
+    RowFileSet withLogs(RowLog.Extent newResidentLog, RowLog.Extent lastTail) {
+        return new RowFileSet(
+                newResidentLog, replaceRange(tails, tails.size() - 1, tails.size(), List.of(lastTail)), runs, indexes);
+    }
+
+    RowFileSet withNewTail(RowLog.Extent tail) {
+        return new RowFileSet(residentLog, append(tails, tail), runs, indexes);
+    }
+
+    RowFileSet withFirstTailSealed(RowRun run, RunIndex index) {
+        return new RowFileSet(
+                residentLog, replaceRange(tails, 0, 1, List.of()), append(runs, run), append(indexes, index));
+    }
+
+    RowFileSet withRunsMerged(int start, int end, RowRun merged) {
+        return new RowFileSet(residentLog, tails, replaceRange(runs, start, end, List.of(merged)), indexes);
+    }
+
+    RowFileSet withIndexesMerged(int start, int end, RunIndex merged) {
+        return new RowFileSet(residentLog, tails, runs, replaceRange(indexes, start, end, List.of(merged)));
+    }
+}

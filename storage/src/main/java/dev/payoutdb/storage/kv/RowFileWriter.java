@@ -1,0 +1,105 @@
+package dev.payoutdb.storage.kv;
+
+import dev.payoutdb.core.proto.StoredRowFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Appends to a {@link RowFile} through a buffer, and keeps the checksum of the whole file. */
+final class RowFileWriter {
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    /** Bounds the dirty pages, whose write-back in one burst would delay the journal's fsyncs. */
+    private static final int SYNC_INTERVAL_BYTES = 16 << 20;
+
+    private final RowDirectory directory;
+    private final RowFile file;
+    private final CRC32C checksum = new CRC32C();
+    private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private int blockStart;
+    private long writtenBytes;
+    private long syncedBytes;
+
+    /** {@code file} must be empty. */
+    RowFileWriter(RowDirectory directory, RowFile file) {
+        this.directory = directory;
+        this.file = file;
+    }
+
+    /** Verifies the bytes of {@code file} that {@code stored} describes, and discards those after them. */
+    static RowFileWriter resume(RowDirectory directory, RowFile file, StoredRowFile stored) throws IOException {
+        RowFileWriter writer = new RowFileWriter(directory, file);
+        long byteCount = stored.getByteCount();
+        for (long offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
+            writer.checksum.update(file.readBytes(offset, (int) Math.min(BUFFER_BYTES, byteCount - offset)));
+        }
+        if ((int) writer.checksum.getValue() != stored.getChecksum()) {
+            throw file.createDamageError("fails its checksum");
+        }
+        file.getChannel().truncate(byteCount).position(byteCount);
+        writer.writtenBytes = byteCount;
+        writer.syncedBytes = byteCount;
+        return writer;
+    }
+
+    RowFile getFile() {
+        return file;
+    }
+
+    long getByteCount() {
+        return writtenBytes + buffer.position();
+    }
+
+    /** Returns a buffer for up to {@code maxBytes} of a block's content, which {@link #endBlock} completes. */
+    ByteBuffer beginBlock(int maxBytes) throws IOException {
+        reserve(RowFile.CHECKSUM_BYTES + maxBytes);
+        blockStart = buffer.position();
+        return buffer.putInt(0);
+    }
+
+    void endBlock() {
+        buffer.putInt(
+                blockStart,
+                file.computeChecksum(
+                        buffer.array(), blockStart, buffer.position() - blockStart, writtenBytes + blockStart));
+    }
+
+    private void reserve(int byteCount) throws IOException {
+        if (buffer.remaining() < byteCount) {
+            writeBuffer();
+            if (buffer.capacity() != Math.max(byteCount, BUFFER_BYTES)) {
+                buffer = ByteBuffer.allocate(Math.max(byteCount, BUFFER_BYTES));
+            }
+            if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+                syncFile();
+            }
+        }
+    }
+
+    private void writeBuffer() throws IOException {
+        if (buffer.position() > 0) {
+            checksum.update(buffer.array(), 0, buffer.position());
+            writtenBytes += buffer.position();
+            directory.appendBytes(file, buffer.flip());
+            buffer.clear();
+        }
+    }
+
+    private void syncFile() throws IOException {
+        if (syncedBytes < writtenBytes) {
+            directory.syncFile(file);
+            syncedBytes = writtenBytes;
+        }
+    }
+
+    /** Makes all blocks durable, but not the file's name. */
+    StoredRowFile sync() throws IOException {
+        writeBuffer();
+        syncFile();
+        return StoredRowFile.newBuilder()
+                .setId(file.getId())
+                .setByteCount(writtenBytes)
+                .setChecksum((int) checksum.getValue())
+                .build();
+    }
+}

@@ -1,0 +1,67 @@
+package dev.payoutdb.storage.kv;
+
+import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import dev.payoutdb.storage.kv.KeyValueStore.Row;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Reads the rows of one version of {@link RowFiles} in key order, on one thread at a time. */
+final class RowReader implements AutoCloseable {
+    private final RowLayout layout;
+    private final RowVersions.Version version;
+
+    /** The logs' cursors up to {@code sortedEndKey}. The next page reuses their order. */
+    private final Map<RowLog, SortedRows> logCursors = new HashMap<>();
+
+    private byte[] sortedEndKey = {};
+
+    /** Takes ownership of {@code version}. */
+    RowReader(RowLayout layout, RowVersions.Version version) {
+        this.layout = layout;
+        this.version = version;
+    }
+
+    /** Gives {@code consumer} the rows of {@code [startKey, endKey)}, which lies in one table. Both return whether more are needed. */
+    boolean readRows(byte[] startKey, byte[] endKey, Predicate<Row> consumer) throws IOException {
+        if (!Arrays.equals(endKey, sortedEndKey)) {
+            logCursors.clear();
+            sortedEndKey = endKey;
+        }
+        RowFileSet files = version.getFiles();
+        List<RowCursor> sources = new ArrayList<>();
+        if (layout.isResident(RowLayout.getPrefix(startKey))) {
+            sources.add(openCursor(files.residentLog(), startKey));
+        } else {
+            for (RowRun run : files.runs()) {
+                sources.add(run.openCursor(startKey));
+            }
+            files.tails().forEach(tail -> sources.add(openCursor(tail, startKey)));
+        }
+        RowCursor cursor = new MergedCursor(sources);
+        for (Mutation row = cursor.readNext();
+                row != null && Arrays.compareUnsigned(row.key(), endKey) < 0;
+                row = cursor.readNext()) {
+            byte[] value = row.value();
+            if (value != null && !consumer.test(new Row(row.key(), value))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private RowCursor openCursor(RowLog.Extent extent, byte[] startKey) {
+        return logCursors
+                .computeIfAbsent(extent.log(), _ -> new SortedRows(extent.rows(), sortedEndKey))
+                .seek(startKey);
+    }
+
+    @Override
+    public void close() {
+        version.close();
+    }
+}
