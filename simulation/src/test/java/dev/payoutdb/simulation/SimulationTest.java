@@ -36,6 +36,7 @@ class SimulationTest {
             "forced.records-discarded",
             "gateway.report.not-attested",
             "ledger.completed-by-later-epoch",
+            "fetch.from-witness",
             "node.tail-truncated",
             "node.trimmed",
             "outcome.abandoned",

@@ -10,6 +10,7 @@ import dev.payoutdb.server.node.degradation.DegradationDetector;
 import dev.payoutdb.server.node.failover.FailureDetector;
 import dev.payoutdb.server.node.replication.LogFetcher;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
+import dev.payoutdb.server.node.replication.WitnessFetcher;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -27,6 +28,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
     private final Scope scope;
     private final FailureDetector detector;
     private final LogFetcher fetcher;
+    private final WitnessFetcher witnessFetcher;
     private final DegradationDetector degradation;
     private final SnapshotLoader snapshotLoader;
     private PrimaryAnnouncement announcement = PrimaryAnnouncement.getDefaultInstance();
@@ -47,6 +49,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
                 snapshotLoader,
                 () -> snapshotLoader.findSource().or(this::selectSource),
                 source -> source.equals(primary));
+        witnessFetcher = new WitnessFetcher(context, scope, snapshotLoader, fetcher, this::suspectsPrimary);
         this.snapshotLoader = snapshotLoader;
         scope.onClose(snapshotLoader::cancel);
         scope.onClose(context.stateMachine()::endRepair);
@@ -58,6 +61,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         degradation.start();
         scope.repeat(REPORT_INTERVAL_MS, this::syncAndReport);
         fetcher.fetch();
+        witnessFetcher.start();
     }
 
     LogFetcher getFetcher() {
@@ -96,6 +100,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
             lastHeartbeatAtMs = context.getMonotonicMs();
             announcement = received;
             primary = sender;
+            witnessFetcher.observeAnnouncement(sender, received);
         }
         if (sender.equals(primary)
                 && received.getEpoch() == announcement.getEpoch()

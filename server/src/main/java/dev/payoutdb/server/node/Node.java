@@ -309,8 +309,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 snapshotServer.observeFetch(peer, envelope.getFetch());
                 logServer.receiveFetch(peer, envelope);
             }
-            case FETCH_REPLY ->
-                findFollower().ifPresent(follower -> follower.getFetcher().receive(peer, envelope));
+            case FETCH_REPLY -> receiveFetchReply(peer, envelope);
             case COPY_CONFIRMATION ->
                 findFollower().ifPresent(follower -> follower.receiveCopyConfirmation(envelope.getCopyConfirmation()));
             case CHUNK_READ -> logServer.receiveChunkRead(peer, envelope);
@@ -345,6 +344,17 @@ public final class Node implements ReadHost, FailureDetector.Host {
                     CONFIGURATION_REPORT,
                     COORDINATOR_REPLY -> context.messenger().receiveReply(peer, envelope);
             default -> {}
+        }
+    }
+
+    private void receiveFetchReply(String peer, Envelope envelope) {
+        if (context.getTopology()
+                .findProcess(peer)
+                .filter(process -> process.kind() == ProcessKind.WITNESS)
+                .isPresent()) {
+            context.messenger().receiveReply(peer, envelope);
+        } else {
+            findFollower().ifPresent(follower -> follower.getFetcher().receive(peer, envelope));
         }
     }
 

@@ -99,7 +99,9 @@ public final class MessagePolicy {
 
             case SALVAGE_READ -> new Rule(Lane.BULK, shardNode, logHolders);
             case SALVAGE_PAGE -> new Rule(Lane.BULK, logHolders, shardNode);
-            case FETCH, FETCH_REPLY, COPY_CONFIRMATION -> new Rule(Lane.REPLICATION, shardNode, shardNode);
+            case FETCH -> new Rule(Lane.REPLICATION, shardNode, logHolders);
+            case FETCH_REPLY -> new Rule(Lane.REPLICATION, logHolders, shardNode);
+            case COPY_CONFIRMATION -> new Rule(Lane.REPLICATION, shardNode, shardNode);
             case SNAPSHOT_READ -> new Rule(Lane.REPLICATION, snapshotReaders, shardNode);
             case SNAPSHOT_PAGE -> new Rule(Lane.REPLICATION, shardNode, snapshotReaders);
             case FRESHNESS_PROBE,

@@ -132,6 +132,13 @@ final class PrimaryLiveness {
                 0, getNowMs() - Math.min(lastMessageAtMs + messageMarginMs, lastHeartbeatAtMs + heartbeatMarginMs));
     }
 
+    /** Returns whether the holder's heartbeats arrive in time. */
+    boolean isHolderHeard() {
+        return heartbeatSeen
+                && exitedAtMs.isEmpty()
+                && getSilenceMs() < FailureTimeouts.getSuspicionMs(environment.getTopology());
+    }
+
     /** Returns a status that has only the fields about the holder's life. */
     WitnessStatus.Builder createStatus() {
         WitnessStatus.Builder status = WitnessStatus.newBuilder()

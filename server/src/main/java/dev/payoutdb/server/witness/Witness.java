@@ -23,6 +23,7 @@ import dev.payoutdb.server.protocol.ChunkReadQueue;
 import dev.payoutdb.server.protocol.LogRepair;
 import dev.payoutdb.server.protocol.Messenger;
 import dev.payoutdb.server.protocol.Scope;
+import dev.payoutdb.server.protocol.YieldingQueue;
 import dev.payoutdb.storage.log.LogStore;
 import io.micrometer.core.instrument.Gauge;
 import java.util.HashSet;
@@ -46,6 +47,10 @@ public final class Witness {
     private final LogStore store;
     private final Messenger messenger;
     private final ChunkReadQueue chunkReads;
+
+    /** One reply for each turn of the loop, so that heartbeats pass between them. */
+    private final YieldingQueue<Runnable> fetchReplies;
+
     private final WitnessCapacity capacity;
     private final Recorder recorder;
     private final HeartbeatComparison heartbeats;
@@ -63,6 +68,10 @@ public final class Witness {
                 environment.withNetwork(new WitnessNetwork(environment.network(), this::getHistory)),
                 this::receiveEnvelope);
         chunkReads = new ChunkReadQueue(environment.loop(), messenger);
+        fetchReplies = new YieldingQueue<>(environment.loop()::schedule, 1, sendReply -> {
+            sendReply.run();
+            return 1;
+        });
         recorder = new Recorder(environment.getTopology().getShardCount(), environment::createRandomId);
         heartbeats = new HeartbeatComparison(environment);
         capacity = new WitnessCapacity(environment, store);
@@ -305,6 +314,9 @@ public final class Witness {
                                 peer, Protos.createReply(envelope).setWitnessStatus(status)));
             case WITNESS_QUERY -> answerQuery(shard, peer, envelope);
             case CHUNK_READ -> chunkReads.add(peer, envelope, shard::readPage);
+            case FETCH ->
+                fetchReplies.deferItem(() -> messenger.send(
+                        peer, Protos.createReply(envelope).setFetchReply(shard.readCommitted(envelope.getFetch()))));
             case SALVAGE_READ ->
                 messenger.send(
                         peer,

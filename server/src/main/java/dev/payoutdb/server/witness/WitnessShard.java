@@ -11,6 +11,8 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.EpochGrant;
+import dev.payoutdb.core.proto.Fetch;
+import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.History;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
@@ -24,6 +26,7 @@ import dev.payoutdb.core.proto.WitnessMembership;
 import dev.payoutdb.core.proto.WitnessMetadata;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.ChunkPages;
@@ -70,6 +73,9 @@ final class WitnessShard {
 
     /** The log is committed up to here. In memory only: it lets a standby catch up early, and no safety rule needs it. */
     private long committedPosition;
+
+    /** The last grant whose holder has appended as an active primary, and so has applied its gap. */
+    private EpochGrant activeGrant = EpochGrant.getDefaultInstance();
 
     WitnessShard(Environment environment, LogStore store, WitnessCapacity capacity, int shard, long incarnation) {
         this.environment = environment;
@@ -426,6 +432,7 @@ final class WitnessShard {
         // Records after the matched position may be an uncommitted tail of an older epoch.
         committedPosition =
                 Math.max(committedPosition, Math.min(append.getCommittedPosition(), reply.getMatchedPosition()));
+        activeGrant = append.getTrimsForRecovery() ? activeGrant : append.getGrant();
         return Result.ACCEPTED;
     }
 
@@ -475,6 +482,32 @@ final class WitnessShard {
                 && log.areBodiesMissing(position)) {
             log.replaceChunk(chunk);
         }
+    }
+
+    /**
+     * Answers a follower in the primary's place, with what that primary has committed. While a primary is being replaced, the
+     * candidate needs this witness. A forced failover may require the follower's data, and only the primary can tell it so.
+     */
+    FetchReply.Builder readCommitted(Fetch fetch) {
+        ShardLog log = getActiveLog();
+        long afterPosition = fetch.getCommitted().getPosition();
+        FetchReply.Builder reply =
+                FetchReply.newBuilder().setPrevious(fetch.getCommitted()).setCommittedPosition(committedPosition);
+        boolean relaysPrimary = liveness.isHolderHeard()
+                && activeGrant.equals(getPromise())
+                && getPromise().getEpoch() >= fetch.getPrimaryEpoch()
+                && storage.getMetadata().getForcedEpoch() <= fetch.getPrimaryEpoch();
+        if (!relaysPrimary || afterPosition > committedPosition || !log.contains(fetch.getCommitted())) {
+            return reply.setResult(FetchReply.Result.UNAVAILABLE);
+        }
+        // A chunk without bodies would look sendable on the follower, and only an epoch start can mark its payouts.
+        long endPosition = log.findEndOfWholeChunks(afterPosition, committedPosition);
+        int maxBytes = Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2);
+        reply.addAllChunks(log.read(afterPosition, endPosition, maxBytes));
+        return reply.setResult(
+                reply.getChunksCount() > 0 || afterPosition == committedPosition
+                        ? FetchReply.Result.CHUNKS
+                        : FetchReply.Result.UNAVAILABLE);
     }
 
     /** Serves a recovery read. One without a grant needs no fence: its reader checks it against sealed evidence. */

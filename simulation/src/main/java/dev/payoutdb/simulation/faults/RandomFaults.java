@@ -252,10 +252,15 @@ public final class RandomFaults {
                 .filter(_ -> random.drawChance(0.8))
                 .map(Machine::getName)
                 .collect(Collectors.toCollection(TreeSet::new));
+        boolean sparesWitnesses = random.drawChance(0.4);
+        Set<String> nodes =
+                cluster.getNodes(shard).stream().map(Machine::getName).collect(Collectors.toSet());
         clock.blockPackets(
-                "replication-stall",
+                sparesWitnesses ? "node-stream-stall" : "replication-stall",
                 followers,
-                packet -> packet.isReplication() && followers.contains(packet.destination()));
+                packet -> packet.isReplication()
+                        && followers.contains(packet.destination())
+                        && (!sparesWitnesses || nodes.contains(packet.source())));
     }
 
     private void partitionSites() {

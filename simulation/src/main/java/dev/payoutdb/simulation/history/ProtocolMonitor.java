@@ -197,7 +197,11 @@ public final class ProtocolMonitor {
             }
             case COORDINATOR_REQUEST -> recordExemptions(shard, envelope.getCoordinatorRequest());
             case FETCH_REPLY -> {
-                getCopiedChunks(packet.destination()).recordFetchReply(envelope.getFetchReply());
+                if (topology.getProcess(source).kind() == ProcessKind.WITNESS) {
+                    checkWitnessReply(source, envelope.getFetchReply());
+                } else {
+                    getCopiedChunks(packet.destination()).recordFetchReply(envelope.getFetchReply());
+                }
                 // That node must archive all its data, and the primary has not counted its reports.
                 if (envelope.getFetchReply().getResult() == FetchReply.Result.DIVERGED
                         && getHistory(shard)
@@ -320,6 +324,16 @@ public final class ProtocolMonitor {
     }
 
     /** A seal believes what a readmitted witness lacks, so it must have all that was committed on its word. */
+    /** Its chunks do not count as delivered, so they must be in the follower's next ledger until a primary confirms them. */
+    private void checkWitnessReply(String witness, FetchReply reply) {
+        if (reply.getChunksList().stream().anyMatch(LogChunk::getBodiesMissing)) {
+            throw new Violation("bodiless-replication", "%s replicates a chunk without its bodies".formatted(witness));
+        }
+        if (reply.getChunksCount() > 0) {
+            countPath("fetch.from-witness");
+        }
+    }
+
     private void checkReadmission(String witnessName, int shard, WitnessStatus status) {
         LogPoint point = witnessReplies.get(shard).getCommittedPoint(witnessName);
         verify(

@@ -16,7 +16,7 @@ public record Packet(String source, String destination, Envelope envelope) {
         return source.equals(processName) || destination.equals(processName);
     }
 
-    /** Returns whether this packet belongs to the log stream between nodes. */
+    /** Returns whether this packet belongs to a follower's log stream, from a node or a witness. */
     public boolean isReplication() {
         return switch (getKind()) {
             case FETCH, FETCH_REPLY, SNAPSHOT_READ, SNAPSHOT_PAGE -> true;

@@ -31,7 +31,9 @@ public final class LogFetcher {
     private static final long MAX_UNAPPLIED_POSITIONS = 100_000;
 
     /** The source builds a reply in one task, during which it commits nothing. */
-    private static final int MAX_PAGES = 2;
+    static final int MAX_PAGES = 2;
+
+    static final long CAPACITY_POLL_INTERVAL_MS = 10;
 
     private final ShardContext context;
     private final Scope scope;
@@ -41,6 +43,10 @@ public final class LogFetcher {
     private Cancellable nextFetch = () -> {};
     private boolean awaitingReply;
     private boolean madeProgress;
+
+    /** Whether the last fetch was answered with chunks that another source had delivered first. */
+    private boolean isOvertaken;
+
     private final RequestIds requestIds;
 
     /** The request ID and the source of the last fetch that was no probe. */
@@ -83,16 +89,15 @@ public final class LogFetcher {
     private void sendFetch(boolean hasTimedOut) {
         nextFetch.cancel();
         awaitingReply = false;
+        isOvertaken = false;
         // A lost state applies nothing, and only a fetch tells it that the primary has searched the log.
-        boolean hasCapacity = snapshotLoader.awaitsBodySearch()
-                || context.getLog().getCommittedPosition()
-                                - context.getState().getApplied().getPosition()
-                        < MAX_UNAPPLIED_POSITIONS;
+        boolean hasCapacity = snapshotLoader.awaitsBodySearch() || hasApplyCapacity();
         Optional<String> source =
                 hasCapacity && !snapshotLoader.blocksFetches() ? sourceSelector.get() : Optional.empty();
         if (source.isEmpty()) {
-            nextFetch =
-                    scope.schedule(hasCapacity ? context.getSetting(Setting.HEARTBEAT_INTERVAL_MS) : 10, this::fetch);
+            nextFetch = scope.schedule(
+                    hasCapacity ? context.getSetting(Setting.HEARTBEAT_INTERVAL_MS) : CAPACITY_POLL_INTERVAL_MS,
+                    this::fetch);
             return;
         }
         awaitingReply = true;
@@ -115,6 +120,19 @@ public final class LogFetcher {
                                 .setIncarnation(context.messenger().getIncarnation())
                                 .setMaxBytes(isProbe ? 0 : maxBytes)));
         nextFetch = scope.schedule(REPLY_TIMEOUT_MS, () -> sendFetch(true));
+    }
+
+    boolean hasApplyCapacity() {
+        return context.getLog().getCommittedPosition()
+                        - context.getState().getApplied().getPosition()
+                < MAX_UNAPPLIED_POSITIONS;
+    }
+
+    /** Fetches again if the last reply was of no use. Until this call or its timeout, an overtaken fetcher spares the primary. */
+    void resumeIfOvertaken() {
+        if (isOvertaken) {
+            fetch();
+        }
     }
 
     private Fetch.Builder describeTail() {
@@ -174,10 +192,11 @@ public final class LogFetcher {
     /** Uses any reply that continues the log, also a late one. */
     private void useReply(String source, Envelope envelope) {
         FetchReply reply = removeCommittedChunks(envelope.getFetchReply());
+        boolean isLatest = envelope.getRequestId() == requestIds.getLastId();
         if (snapshotLoader.blocksFetches() || !reply.getPrevious().equals(context.getCommitted())) {
+            isOvertaken |= isLatest;
             return;
         }
-        boolean isLatest = envelope.getRequestId() == requestIds.getLastId();
         if (reply.getResult() != FetchReply.Result.CHUNKS) {
             if (isLatest && reply.getResult() == FetchReply.Result.DIVERGED) {
                 snapshotLoader.archiveDivergedData();
