@@ -221,7 +221,7 @@ public final class NettyNetwork implements Network {
 
     /** Returns whether the {@code lane} to {@code peer} carries whole gaps, which is so between a node and a witness. */
     boolean carriesGaps(String peer, Lane lane) {
-        return lane == Lane.BULK
+        return lane != Lane.CONTROL
                 && ((hasKind(processName, ProcessKind.NODE) && hasKind(peer, ProcessKind.WITNESS))
                         || (hasKind(processName, ProcessKind.WITNESS) && hasKind(peer, ProcessKind.NODE)));
     }

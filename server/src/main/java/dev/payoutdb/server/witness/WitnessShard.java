@@ -432,7 +432,9 @@ final class WitnessShard {
         // Records after the matched position may be an uncommitted tail of an older epoch.
         committedPosition =
                 Math.max(committedPosition, Math.min(append.getCommittedPosition(), reply.getMatchedPosition()));
-        activeGrant = append.getTrimsForRecovery() ? activeGrant : append.getGrant();
+        if (!append.getTrimsForRecovery()) {
+            activeGrant = append.getGrant();
+        }
         return Result.ACCEPTED;
     }
 

@@ -211,6 +211,7 @@ class CatchUpTest extends Scenario {
     void stopsAtTheFirstChunkWithoutBodies(long seed) {
         ClusterConfig config = new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0);
         start(seed, config);
+        blockSecondPath();
         setBankConnected(false);
         setRemoteBodies(config, 1);
         String wholeKey = writeGap().getLast();

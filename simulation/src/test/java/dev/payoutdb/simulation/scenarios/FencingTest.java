@@ -46,6 +46,7 @@ class FencingTest extends Scenario {
     @SeededTest
     void trimsWhatASealedPrimaryCommitsAfterItsSuccessor(long seed) {
         start(seed, createEagerTrimming());
+        blockSecondPath();
         Machine east = getWitness(Site.EAST);
         List<Machine> eastMachines = cluster.getMachines(Site.EAST);
         network.dropPackets(SimulatedCluster.matchPartition(List.of(standby), eastMachines));

@@ -349,6 +349,7 @@ class JournalRepairTest extends Scenario {
     @SeededTest
     void servesASnapshotWhenNoPeerHasThePrimarysDamagedChunk(long seed) {
         start(seed);
+        blockSecondPath();
         long epoch = getModel().getEpoch();
         List<String> keys = writeUnsentGap(3);
         network.dropPackets(matchFrom(firstPrimary, MessageCase.CHUNK_READ));

@@ -74,6 +74,7 @@ class ReadConsistencyTest extends Scenario {
     @SeededTest
     void showsNoPayoutWithoutItsBodyWhileFollowersReplayTheGap(long seed) {
         start(seed, new ClusterConfig().set(Setting.REMOTE_BODIES_ENABLED, 0).set(Setting.PAGE_BYTES, 1));
+        blockSecondPath();
         PacketFilter stall = stallReplication();
         Session session = createSession();
         String key = write(session, createRequest());
@@ -95,6 +96,7 @@ class ReadConsistencyTest extends Scenario {
                         .set(Setting.REMOTE_BODIES_ENABLED, 0)
                         .set(Setting.STATE_GENERATION_BYTES, 1)
                         .set(Setting.STATE_FLUSH_POSITIONS, 1));
+        blockSecondPath();
         PacketFilter fetchReplies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY)
                 .and(packet -> packet.envelope().getFetchReply().getChunksList().stream()
                         .anyMatch(chunk -> !chunk.getBodies().isEmpty())));

@@ -26,6 +26,7 @@ class ReconciliationSourceTest extends EvidenceOnlyScenario {
     @SeededTest
     void doesNotWaitForAWitnessThatDiedWithThePrimary(long seed) {
         start(seed);
+        blockSecondPath();
         // The standby then surveys the witnesses all the time, so it has a recent answer from the one in east.
         cutRegionsNodesApart();
         List<String> keys = writePayouts(3);

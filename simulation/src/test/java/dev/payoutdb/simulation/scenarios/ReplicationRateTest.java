@@ -15,6 +15,7 @@ class ReplicationRateTest extends Scenario {
     void sendsNoSecondCopyOfAReplyUntilTheFirstIsKnownToBeLost(long seed) {
         disableDelegatedClaims();
         start(seed);
+        blockSecondPath();
         PacketFilter replies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY));
         writePayouts(60);
 
@@ -31,6 +32,7 @@ class ReplicationRateTest extends Scenario {
     void pacesALaggingFollowerOnlyWhilePayoutsArrive(long seed) {
         disableDelegatedClaims();
         start(seed, new ClusterConfig().set(Setting.CATCH_UP_RECORDS_PER_SECOND, 1));
+        blockSecondPath();
         PacketFilter stall = stallReplication();
         writePayouts(200);
         stall.remove();

@@ -211,6 +211,12 @@ abstract class Scenario {
         return network.dropPackets(Packet::isReplication);
     }
 
+    /** Makes followers depend on the streams of nodes, as when the witnesses have trimmed what they lack. */
+    void blockSecondPath() {
+        network.dropPackets(packet -> packet.hasKind(MessageCase.FETCH)
+                && getMachine(packet.destination()).getSpec().kind() == ProcessKind.WITNESS);
+    }
+
     PacketFilter isolate(Machine... machines) {
         return isolate(List.of(machines));
     }
@@ -359,6 +365,7 @@ abstract class Scenario {
 
     /** Leaves a primary whose log begins after the end of both nodes in west. Returns the stall of west. */
     PacketFilter promoteReloadedReplicaWhileWestLags() {
+        blockSecondPath();
         writePayouts(3);
         cluster.runFor(2_000);
         PacketFilter stall = network.dropPackets(packet ->

@@ -157,6 +157,7 @@ class StateRepairTest extends Scenario {
     @SeededTest
     void deletesItsOwnRowsThatTheSnapshotLacks(long seed) {
         start(seed, createEagerTrimming());
+        blockSecondPath();
         setBankConnected(false);
         List<String> keys = writePayouts(3);
         cluster.runFor(2_000);

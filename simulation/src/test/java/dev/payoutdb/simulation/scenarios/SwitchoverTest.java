@@ -126,6 +126,7 @@ class SwitchoverTest extends Scenario {
     @SeededTest
     void waitsForTheOfferedEnd(long seed) {
         start(seed, new ClusterConfig().setManualSignOff(true));
+        blockSecondPath();
         network.slowPackets(matchTo(standby, MessageCase.FETCH_REPLY), 400, 0);
 
         assertThat(measureWriteHoldMs(() -> operator.switchOver(0, ""), 3_000) - WEST_LATENCY_MS)

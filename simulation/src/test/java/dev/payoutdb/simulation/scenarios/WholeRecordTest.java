@@ -96,7 +96,9 @@ class WholeRecordTest extends Scenario {
         awaitPromotionAfter(() -> operator.forceFailover(westReplica, ClusterConfig.MAIN_WITNESS_GROUP));
         setBankConnected(true);
         operator.confirmFence(0, getModel().getEpoch());
-        PacketFilter bodyReads = network.dropPackets(Scenario::isBodyRead);
+        // If the primary has trimmed its log by then, the witness sets its own aside, and the salvage finds the bodies.
+        PacketFilter bodyReads =
+                network.dropPackets(packet -> isBodyRead(packet) || packet.hasKind(MessageCase.SALVAGE_READ));
 
         getWitness(Site.EAST).start();
         cluster.runFor(TIMEOUT_MS);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.Metric;
+import dev.payoutdb.testbed.proxy.NetworkFaults.Death;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +38,38 @@ class FalseFailoverIT extends AbstractClusterTest {
         assertThat(load.stop().summarize().getCount(Metric.PAYOUTS_FAILED)).isZero();
         assertThat(getEpoch()).isEqualTo(epoch);
         assertPromisesKept();
+    }
+
+    @Test
+    void replicatesThroughTheThirdSiteWhileRegionsAreCut() throws IOException {
+        startCluster(createOptions());
+        long epoch = getEpoch();
+        cluster.partition(EAST, WEST);
+        payNewPayroll();
+
+        long position = getAppliedPosition(EAST, FIRST_PRIMARY);
+        Polling.waitUntil(
+                "the standby reaches position=" + position,
+                Duration.ofSeconds(30),
+                Duration.ofMillis(100),
+                () -> getAppliedPosition(WEST, FIRST_STANDBY) >= position);
+
+        // The primary has confirmed nothing, so the ledger lists the payroll.
+        cluster.destroy(Death.SILENT, EAST);
+        assertThat(scenario.awaitSignedOffLedger(0, epoch).getCount("recovered"))
+                .isEqualTo(PAYROLL_SIZE);
+        assertPromisesKept();
+    }
+
+    private long getAppliedPosition(String routerSite, String nodeName) {
+        return cluster.createOperatorApi(routerSite)
+                .get("/v1/shards/0")
+                .requireSuccess()
+                .required("nodes")
+                .valueStream()
+                .filter(node -> node.required("name").asText().equals(nodeName))
+                .mapToLong(node -> node.path("applied_position").asLong())
+                .sum();
     }
 
     @Test

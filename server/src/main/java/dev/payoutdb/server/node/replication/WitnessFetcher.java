@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.replication;
 
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
@@ -107,8 +108,10 @@ public final class WitnessFetcher {
         }
     }
 
+    /** A witness compares histories only by the last record. Without an epoch ID, that record may be another cluster's. */
     private boolean acceptsChunks() {
-        return !snapshotLoader.blocksFetches()
+        return context.getCommitted().getEpochId() != Epoch.NO_ID
+                && !snapshotLoader.blocksFetches()
                 && !context.getState().isReloading()
                 && !context.stateMachine().isRepairing()
                 && !context.forkDetector().isForked();
