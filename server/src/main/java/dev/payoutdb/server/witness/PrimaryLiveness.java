@@ -15,6 +15,7 @@ import java.util.TreeMap;
  */
 final class PrimaryLiveness {
     private static final long DAMPING_WINDOW_MS = 30_000;
+    private static final int MAX_MISSED_HEARTBEATS = 3;
 
     /** A seal that ended an epoch while its holder seemed dead. */
     private record Failover(long sealedAtMs, boolean provedFalse) {}
@@ -132,11 +133,11 @@ final class PrimaryLiveness {
                 0, getNowMs() - Math.min(lastMessageAtMs + messageMarginMs, lastHeartbeatAtMs + heartbeatMarginMs));
     }
 
-    /** Returns whether the holder's heartbeats arrive in time. */
+    /** Returns whether the holder's heartbeats arrive in time, whatever the failure timeout is. */
     boolean isHolderHeard() {
         return heartbeatSeen
                 && exitedAtMs.isEmpty()
-                && getSilenceMs() < FailureTimeouts.getSuspicionMs(environment.getTopology());
+                && getSilenceMs() < MAX_MISSED_HEARTBEATS * environment.getSetting(Setting.HEARTBEAT_INTERVAL_MS);
     }
 
     /** Returns a status that has only the fields about the holder's life. */
