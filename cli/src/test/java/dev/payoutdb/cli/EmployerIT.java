@@ -1,0 +1,117 @@
+package dev.payoutdb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.core.payout.Employers;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The commands and the SDK, for employers other than default. */
+class EmployerIT extends AbstractPayFileTest {
+    @Test
+    void addsUpdatesAndListsAnEmployer() throws IOException {
+        runCommand(0, "employer", "add", "named", "--name=Named Ltd");
+        runCommand(0, "employer", "add", "named", "--name=Named Ltd");
+        assertThat(runCommand("employer", "add", "named", "--name=Other").errorOutput())
+                .contains("version=1");
+        runCommand(0, "employer", "update", "named");
+
+        assertThat(runCommand(0, "employer", "list", "--json").parseJson().get("employers"))
+                .anySatisfy(employer ->
+                        assertThat(employer.path("display_name").asText()).isEqualTo("Named Ltd"));
+        assertThat(runCommand(2, "outbox", "pause", "--all", "--reason=test", "--employer=named")
+                        .errorOutput())
+                .contains("concerns all employers");
+    }
+
+    @Test
+    void paysAFileOnlyUnderOneEmployer() throws IOException {
+        runCommand(0, "employer", "add", "first");
+        runCommand(0, "employer", "add", "second");
+        String rows = "jan-1,w1,9.50 jan-2,w2,8.00";
+        assertThat(payRows(rows, "--pay-run=~jan", "--employer=mistyped").errorOutput())
+                .contains("There is no employer mistyped");
+        payRows(0, rows, "--pay-run=~jan", "--employer=first", "--wait");
+
+        payRows(4, rows, "--pay-run=~jan", "--employer=second");
+        payRows(4, rows, "--pay-run=~jan");
+        payRows(0, rows, "--pay-run=~jan", "--employer=first");
+
+        assertWages("");
+        runCommand(0, "pay-run", "show", "~jan", "--employer=first");
+        JsonNode runs = runCommand(0, "pay-run", "list", "--since=2020-01-01", "--employer=first", "--json")
+                .parseJson()
+                .get("pay_runs");
+        assertThat(runs.findValuesAsText("pay_run_id")).containsExactly(expandPrefix("~jan"));
+        Path export = directory.resolve("first.csv");
+        runCommand(0, "export", "--employer=first", "--output=" + export);
+        assertThat(Files.readString(export)).contains(expandPrefix("~jan-2")).doesNotContain(Employers.MARKER);
+    }
+
+    @Test
+    void reissuesUnderTheEmployersPrefixAndBalancesWithTheBank() {
+        runCommand(0, "employer", "add", "reissuing");
+        runWhilePaused(() -> {
+            payRows(0, "a,w1,9.50 b,w2,8.00", "--pay-run=~jan", "--employer=reissuing");
+            runCommand(0, "cancel", "~a", "~b", "--employer=reissuing", "--reason=test", "--yes");
+        });
+
+        runCommand(0, "reissue", "~a", "--employer=reissuing", "--yes");
+        runCommand(
+                0,
+                "reissue",
+                Employers.toStoredId("reissuing", "~a"),
+                Employers.toStoredId("reissuing", "~b"),
+                "--yes");
+
+        Session session = client.forEmployer("reissuing").openSession();
+        assertThat(session.openPayRun(expandPrefix("~jan")).listPayouts(null).stream())
+                .filteredOn(payout -> payout.replaces() != null)
+                .map(Payout::idempotencyKey)
+                .hasSize(2)
+                .allMatch(key -> key.startsWith("reissue-"));
+        runCommand(0, "audit");
+    }
+
+    @Test
+    void paysASalvageExportOfSeveralEmployers() throws IOException {
+        runCommand(0, "employer", "add", "salvaged");
+        String lines = formatRequest("salvaged", "with-run", 1, true)
+                + formatRequest("salvaged", "without-run", 2, false)
+                + formatRequest(Employers.DEFAULT, "with-run", 3, true)
+                + formatRequest(Employers.DEFAULT, "without-run", 4, false);
+        String file = Files.writeString(
+                        directory.resolve("salvage.jsonl"),
+                        lines
+                                + "{\"sha256\":\"%s\"}\n"
+                                        .formatted(Hashing.sha256().hashString(lines, StandardCharsets.UTF_8)))
+                .toString();
+
+        assertThat(runCommand(0, "pay", file, "--json")
+                        .parseJson()
+                        .at("/totals/0/count")
+                        .asInt())
+                .isEqualTo(4);
+
+        assertThat(client.forEmployer("salvaged").openSession().lookUpPayouts(List.of("with-run", "without-run")))
+                .map(result -> result.getOrThrow().amountMinor())
+                .containsExactly(1L, 2L);
+    }
+
+    private static String formatRequest(String employer, String id, int amountMinor, boolean hasRun) {
+        String storedId = Employers.toStoredId(employer, id);
+        return """
+                {"idempotency_key":"%s","account_id":"%s","amount_minor":%d,"currency":"USD",%s\
+                "destination":{"routing_number":"011000015","account_number":"5550100","holder_name":"Pat"}}
+                """.formatted(
+                        storedId, storedId, amountMinor, hasRun ? "\"pay_run_id\":\"%s\",".formatted(storedId) : "");
+    }
+}
