@@ -61,6 +61,12 @@ class DocumentationIT {
     }
 
     @Test
+    void runsTwoEmployers() throws Exception {
+        assertThat(runPages("docs/employers.md"))
+                .contains("e7q2xk9-acme.january", "under another employer", "Balanced: 8 payouts");
+    }
+
+    @Test
     void runsPayrollDay() throws Exception {
         assertThat(runPages("docs/pay-runs.md"))
                 .contains(

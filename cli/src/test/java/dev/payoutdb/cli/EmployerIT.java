@@ -16,11 +16,13 @@ import org.junit.jupiter.api.Test;
 
 /** The commands and the SDK, for employers other than default. */
 class EmployerIT extends AbstractPayFileTest {
+    private static final String NO_THRESHOLD = "--approval-threshold=none";
+
     @Test
     void addsUpdatesAndListsAnEmployer() throws IOException {
-        runCommand(0, "employer", "add", "named", "--name=Named Ltd");
-        runCommand(0, "employer", "add", "named", "--name=Named Ltd");
-        assertThat(runCommand("employer", "add", "named", "--name=Other").errorOutput())
+        runCommand(0, "employer", "add", "named", NO_THRESHOLD, "--name=Named Ltd");
+        runCommand(0, "employer", "add", "named", NO_THRESHOLD, "--name=Named Ltd");
+        assertThat(runCommand("employer", "add", "named", NO_THRESHOLD, "--name=Other").errorOutput())
                 .contains("version=1");
         runCommand(0, "employer", "update", "named");
 
@@ -34,8 +36,8 @@ class EmployerIT extends AbstractPayFileTest {
 
     @Test
     void paysAFileOnlyUnderOneEmployer() throws IOException {
-        runCommand(0, "employer", "add", "first");
-        runCommand(0, "employer", "add", "second");
+        runCommand(0, "employer", "add", "first", NO_THRESHOLD);
+        runCommand(0, "employer", "add", "second", NO_THRESHOLD);
         String rows = "jan-1,w1,9.50 jan-2,w2,8.00";
         assertThat(payRows(rows, "--pay-run=~jan", "--employer=mistyped").errorOutput())
                 .contains("There is no employer mistyped");
@@ -58,7 +60,7 @@ class EmployerIT extends AbstractPayFileTest {
 
     @Test
     void reissuesUnderTheEmployersPrefixAndBalancesWithTheBank() {
-        runCommand(0, "employer", "add", "reissuing");
+        runCommand(0, "employer", "add", "reissuing", NO_THRESHOLD);
         runWhilePaused(() -> {
             payRows(0, "a,w1,9.50 b,w2,8.00", "--pay-run=~jan", "--employer=reissuing");
             runCommand(0, "cancel", "~a", "~b", "--employer=reissuing", "--reason=test", "--yes");
@@ -83,7 +85,7 @@ class EmployerIT extends AbstractPayFileTest {
 
     @Test
     void paysASalvageExportOfSeveralEmployers() throws IOException {
-        runCommand(0, "employer", "add", "salvaged");
+        runCommand(0, "employer", "add", "salvaged", NO_THRESHOLD);
         String lines = formatRequest("salvaged", "with-run", 1, true)
                 + formatRequest("salvaged", "without-run", 2, false)
                 + formatRequest(Employers.DEFAULT, "with-run", 3, true)

@@ -94,7 +94,6 @@ final class SendQueue implements StateListener {
         PayoutEvidence evidence = payout.getEvidence();
         IndexEntry entry = new IndexEntry(payout.getCommitPosition(), evidence.getIdempotencyKey());
         if (entry.position() == position) {
-
             fresh.addPayout(entry, evidence.getPayRunId());
             return;
         }

@@ -1,0 +1,59 @@
+# Employers
+
+## The problem
+
+A model that tried release 0.6.1 as a payroll processor found that one client token read another company's payouts and cancelled its run. Two companies with a worker
+`E1001` also refused each other's files. The target is 500,000 employers with a median of 5 rows, and all files were decided on one home shard.
+
+## Where the employer lives
+
+| Option | Result |
+|---|---|
+| A field of each payout, and part of each table's key | Every table, record and receipt lookup changes, and the bank still needs keys that are unique across employers. |
+| A hash of the employer and the key | A receipt could not be turned back into a payout after a restore. |
+| **A prefix on keys, account IDs and run IDs, added by the router** | Chosen. The log, the ledgers, the reconciliation and the audit did not change at all. |
+
+The price is up to 24 characters of each key at the bank. The prefix is an unlikely constant, because old keys may be any text. The upgrade does not check that no stored ID has it.
+
+Isolation then follows from one rule: every ID of a request passes through `EmployerScope`, so a request cannot name a foreign object. Only lists need a filter, and it runs on the primary, before it reads the row.
+Replies lose the prefix in one JSON generator, which also covers IDs inside messages. It lists the fields to leave alone, and not the fields to change, so a new field is right by default.
+
+My first version accepted an employer's own stored IDs, so that a key from the bank could be pasted. But the SDK compares each reply's key with its request, and would have reported a paid row as unanswered. They are now refused.
+
+An operator without an employer sees stored IDs. I had planned an `employer` column for every export and every command that reads one. With stored IDs, all of those worked unchanged.
+
+## Many homes on one shard
+
+The parts that decide about files kept caches and running seals for their one employer. An object for each employer would need eviction, and an evicted one could still be in use by a request.
+So a `Home` is now made for each task and has no state, and the caches, the seals, the rebuild and the expiry belong to the shard. One queue of all files replaces a timer for each employer.
+
+An employer that a restore has lost is refused until it is added again. Creating it from its payouts would have dropped its approval threshold without notice.
+
+## A rerun under another employer
+
+The design asked only that an employer's key conflicts with the same key and destination of `default`. That leaves the omitted employer, and the wrong one.
+
+| Option | Why not |
+|---|---|
+| Require the header from every credential | Old programs send none, and the wrong token needs none. |
+| Put all employers' equal keys on one claim shard, and compare there | A claim has no destination, and keys such as `1` would put the claims of most small employers on a few shards. |
+| Register a sample of each file's rows | It is not exact, and `default` would need other shards to admit a file. |
+| Compare keys and destinations, without the amount | Thousands of employers pay one garnishment agency under the key `2027-01-15:IRS`. |
+| **Claim each payment, on the shard where `default` would store it** | Chosen. One log orders both directions, and `default` writes nothing more. |
+
+Until a shard has a claim, a payout of `default` costs one test of a flag. After that it costs two hashes and one read.
+Rows are refused one by one. Refusing the request would let two half-paid reruns block each other forever.
+
+I first left the claims out of the rebuild, and called that a double mishap. But after a restore every file is run again, by an operator whose credential can name any employer.
+A shard now reads the lost claims from the payouts since its last surviving record. Payouts of `default` do not wait for that, which leaves a few seconds open.
+
+Equal account IDs share a shard, so employers that all number their workers from 1 load a few shards with claims. That is not measured.
+
+## Listing a day's runs
+
+The shards' run tables are ordered by ID, and know no time. Each home shard now indexes its runs by pay time, once for all employers and once for each. A page takes two rounds: the homes name the runs, and all shards sum them.
+An index on the account shards would have needed one round, but a run would have had a different time on each.
+
+## Cost
+
+SCALE
