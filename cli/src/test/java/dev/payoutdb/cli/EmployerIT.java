@@ -22,7 +22,8 @@ class EmployerIT extends AbstractPayFileTest {
     void addsUpdatesAndListsAnEmployer() throws IOException {
         runCommand(0, "employer", "add", "named", NO_THRESHOLD, "--name=Named Ltd");
         runCommand(0, "employer", "add", "named", NO_THRESHOLD, "--name=Named Ltd");
-        assertThat(runCommand("employer", "add", "named", NO_THRESHOLD, "--name=Other").errorOutput())
+        assertThat(runCommand("employer", "add", "named", NO_THRESHOLD, "--name=Other")
+                        .errorOutput())
                 .contains("version=1");
         runCommand(0, "employer", "update", "named");
 

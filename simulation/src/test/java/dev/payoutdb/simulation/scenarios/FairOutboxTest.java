@@ -74,14 +74,11 @@ class FairOutboxTest extends PayFileScenario {
     @Test
     void sendsAnOldRunWhileNewOnesExceedTheBanksRate() {
         startSlowBank();
-        setOutboxesPaused(true);
-        List<String> oldKeys = submitRun("old", 3);
-        for (int runIndex = 0; runIndex < 60; runIndex++) {
-            submitRun("new" + runIndex, 60);
-            if (runIndex == 10) {
-                operator.setOutboxPaused(0, false);
-            }
-            cluster.runFor(200);
+        List<String> oldKeys = submitRun("old", 600);
+        long endMs = cluster.getWorld().scheduler().getNowMs() + 20_000;
+        for (int runIndex = 0; cluster.getWorld().scheduler().getNowMs() < endMs; runIndex++) {
+            submitRun("new" + runIndex, 90);
+            cluster.runFor(100);
         }
 
         assertThat(oldKeys).allMatch(key -> bank.findReceipt(key) != null);
