@@ -56,4 +56,16 @@ An index on the account shards would have needed one round, but a run would have
 
 ## Cost
 
-SCALE
+Two shards and all their processes ran on 4 cores of a machine with a load average of 55 to 160, so only the ratios carry over. The cluster took 500,000 employers, and then
+536,000 runs with 680,000 payouts. It paid all of them. One primary was replaced meanwhile, because it committed slowly.
+
+| Step | Result |
+|---|---|
+| Adding the employers | 224 s |
+| CPU time of all nodes for a payout, in requests of one 5-row run, each for another employer | 1,160, 1,017 and 1,140 µs |
+| The same for `default`, alternating with those | 816, 792 and 1,102 µs |
+| The first 100 of the day's runs | 0.33, 0.12 and 0.15 s |
+| One employer's runs of the day | 0.02 to 0.03 s |
+
+So an employer's payout costs up to 40% more, which I attribute to its payment claim. Routers still send one admission for each request, and one claim message for each of its shards.
+I did not batch them. Employers spread over all shards, so 120,000 rows a second are 3,000 on each of 40 homes, against the 11,000 that one home admitted earlier. A batch would also make one employer wait for another's slow comparison.
