@@ -49,7 +49,7 @@ public final class Histories {
      * upgrade may have lost payouts, and its salvage only lists them for an operator.
      */
     public static boolean admitsMessage(History own, Envelope envelope) {
-        return envelope.hasSalvageRead() || envelope.hasSalvagePage()
+        return (envelope.hasSalvageRead() || envelope.hasSalvagePage())
                 ? areCompatible(markUpgraded(own), markUpgraded(envelope.getHistory()))
                 : areCompatible(own, envelope.getHistory());
     }

@@ -17,7 +17,7 @@ public final class ReleaseTimes {
     public static final String DEFAULT_CALENDAR = "NYFD";
     public static final String DEFAULT_TIME_ZONE = "UTC";
 
-    /** @param effectiveDate the open day that a pay date stands for, or empty */
+    /** {@code effectiveDate} is the open day that a pay date stands for, or empty */
     public record ReleaseTime(long releaseAtMs, String effectiveDate) {
         public static final ReleaseTime NONE = new ReleaseTime(0, "");
     }

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  */
 public final class EncodedPayout {
     /** A string field, as UTF-8 within a row. */
+    @SuppressWarnings("ArrayRecordComponent") // A view of a row, which is never compared.
     public record Text(byte[] bytes, int offset, int length) {
         private static final Text EMPTY = new Text(new byte[0], 0, 0);
 

@@ -66,6 +66,12 @@ final class ClusterReadiness {
             Duration elapsed = stopwatch.elapsed();
             if (check.awaitsBank()) {
                 bankWaitEnd = elapsed;
+                Optional<String> obstacle = elapsed.toSeconds() > 10 ? findUnconfiguredProvider() : Optional.empty();
+                if (obstacle.isPresent()) {
+                    progressListener.accept(
+                            "The cluster runs, but accepts no payout until an operator acts. " + obstacle.get());
+                    return;
+                }
                 if (!hasExplainedWait && elapsed.toSeconds() > 10) {
                     hasExplainedWait = true;
                     progressListener.accept(check.description());
@@ -78,6 +84,19 @@ final class ClusterReadiness {
             }
             Polling.sleep(POLL_INTERVAL);
         }
+    }
+
+    /** Describes why no gateway can read the bank's log, if only an operator can change that. */
+    private Optional<String> findUnconfiguredProvider() {
+        return runningProcesses.stream()
+                .filter(process -> process.kind().equals(ClusterProcess.ROUTER))
+                .limit(1)
+                .map(router -> new ClusterApi(file.getApiUrl(requireNonNull(router.site())), file.operatorToken()))
+                .flatMap(api -> api.get("/v1/health").body().path("conditions").valueStream())
+                .filter(condition -> condition.path("code").asText().equals("provider_not_configured"))
+                .map(condition -> condition.path("message").asText() + " "
+                        + condition.path("remedy").asText())
+                .findFirst();
     }
 
     private Optional<PendingCheck> findPendingCheck() {

@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.payfiles;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
@@ -25,6 +24,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.protocol.Scope;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -208,9 +208,8 @@ final class Holds {
             // Only an applied key can be scanned.
             rows.awaitCommit(() -> {
                 nextDueAtMs = Math.min(nextDueAtMs, hold.getReleaseAtMs());
-                dueCursor = Comparators.min(
-                        dueCursor,
-                        HoldBook.getDueKey(hold.getReleaseAtMs(), payRunId),
+                dueCursor = Collections.min(
+                        List.of(dueCursor, HoldBook.getDueKey(hold.getReleaseAtMs(), payRunId)),
                         ByteString.unsignedLexicographicalComparator());
             });
         }
