@@ -56,7 +56,7 @@ public enum Setting {
     /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
     STATE_FLUSH_POSITIONS(200_000, 1, Integer.MAX_VALUE),
     /** 1 keeps a node's accounts, claims and payouts in row files. With 0, a state without them uses only RocksDB. See journal/row-files.md. */
-    ROW_FILES_ENABLED(0, 0, 1),
+    ROW_FILES_ENABLED(1, 0, 1),
     /** The size at which a node's newest claims and payouts are sorted, compressed and indexed. */
     ROW_TAIL_BYTES(32 << 20, 1 << 10, 1 << 30),
     /** The rate at which a process reads its own files to verify their checksums. */

@@ -57,7 +57,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
     private final Path directory;
     private final RocksDirectories directories;
     private final @Nullable RowLayout layout;
-    private final RocksOptions options = new RocksOptions();
+    private final RocksOptions options;
     /** Held exclusively to close the database, because a call on a closed native handle would crash the JVM. */
     private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
@@ -66,8 +66,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
     private volatile @Nullable RocksDatabase stagedDatabase;
     private volatile @Nullable String damage;
 
-    private RocksKeyValueStore(Path directory, @Nullable RowLayout layout) {
+    private RocksKeyValueStore(Path directory, @Nullable RowLayout layout, boolean isTuned) {
         this.directory = directory;
+        options = new RocksOptions(isTuned);
         this.layout = layout;
         directories = new RocksDirectories(directory);
     }
@@ -79,13 +80,22 @@ public final class RocksKeyValueStore implements KeyValueStore {
 
     /** Also moves the tables of {@code layout} out of RocksDB. Those that are in row files stay there, whatever {@code layout} is. */
     public static RocksKeyValueStore open(Path directory, @Nullable RowLayout layout) {
+        return open(directory, layout, false);
+    }
+
+    /** As {@link #open(Path)}, with the {@linkplain RocksOptions#RocksOptions(boolean) options} for many random keys in RocksDB itself. */
+    public static RocksKeyValueStore openTuned(Path directory) {
+        return open(directory, null, true);
+    }
+
+    private static RocksKeyValueStore open(Path directory, @Nullable RowLayout layout, boolean isTuned) {
         try {
             Directories.createPrivateDirectory(directory);
             RocksLibrary.loadLibrary(directory);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot prepare the key-value store in directory=" + directory, e);
         }
-        RocksKeyValueStore store = new RocksKeyValueStore(directory, layout);
+        RocksKeyValueStore store = new RocksKeyValueStore(directory, layout, isTuned);
         try {
             store.openDatabase();
             store.directories.deleteCheckpoints();
@@ -103,16 +113,30 @@ public final class RocksKeyValueStore implements KeyValueStore {
     public byte @Nullable [] get(byte[] key) {
         RocksDatabase current = getDatabase();
         RowFiles rowFiles = current.findRowFiles(RowLayout.getPrefix(key));
-        return rowFiles != null
-                ? current.get(rowFiles, key)
-                : this.<byte @Nullable []>runOperation(
-                        "read", open -> open.getHandle().get(key));
+        if (rowFiles == null) {
+            return this.<byte @Nullable []>runOperation(
+                    "read", open -> open.getHandle().get(key));
+        }
+        try {
+            return current.get(rowFiles, key);
+        } catch (IllegalStateException | UncheckedIOException e) {
+            if (current.equals(database)) {
+                throw e;
+            }
+            // This read takes no lock, so a replacement may have closed its files.
+            return get(key);
+        }
     }
 
     @Override
     public boolean isCached(byte[] key) {
         RowFiles rowFiles = findRowFiles(RowLayout.getPrefix(key));
-        return rowFiles != null && rowFiles.isCached(key);
+        try {
+            return rowFiles != null && rowFiles.isCached(key);
+        } catch (IllegalStateException _) {
+            // A replacement has closed the files.
+            return false;
+        }
     }
 
     @Override
@@ -448,6 +472,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
     private final class RocksSnapshot implements Snapshot {
         private final RocksDatabase.View view;
 
+        /** A scan may sort for a second, so {@link #close} leaves the view to it instead of blocking an event loop. */
+        private boolean scanning;
+
         RocksSnapshot(RocksDatabase.View view) {
             this.view = view;
         }
@@ -455,11 +482,27 @@ public final class RocksKeyValueStore implements KeyValueStore {
         @Override
         public List<Row> scan(byte[] startKey, int maxBytes) {
             return runOperation("scan", _ -> {
-                synchronized (this) {
-                    checkState(openSnapshots.contains(this), "The snapshot is closed");
-                    return view.readPage(startKey, maxBytes);
+                synchronized (view) {
+                    beginScan();
+                    try {
+                        return view.readPage(startKey, maxBytes);
+                    } finally {
+                        endScan();
+                    }
                 }
             });
+        }
+
+        private synchronized void beginScan() {
+            checkState(openSnapshots.contains(this), "The snapshot is closed");
+            scanning = true;
+        }
+
+        private synchronized void endScan() {
+            scanning = false;
+            if (!openSnapshots.contains(this)) {
+                view.close();
+            }
         }
 
         @Override
@@ -467,7 +510,7 @@ public final class RocksKeyValueStore implements KeyValueStore {
             handleLock.readLock().lock();
             try {
                 synchronized (this) {
-                    if (openSnapshots.remove(this)) {
+                    if (openSnapshots.remove(this) && !scanning) {
                         view.close();
                     }
                 }

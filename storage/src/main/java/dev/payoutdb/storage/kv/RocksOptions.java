@@ -3,6 +3,7 @@ package dev.payoutdb.storage.kv;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ChecksumType;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -18,16 +19,27 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long MEMTABLE_BYTES = 12L << 20;
     private static final long BLOCK_CACHE_BYTES = 16L << 20;
+    private static final long TUNED_MEMTABLE_BYTES = 64L << 20;
+    private static final long TUNED_BLOCK_CACHE_BYTES = 64L << 20;
     private static final long BASE_LEVEL_BYTES = 48L << 20;
     private static final long FILE_BYTES = 32L << 20;
 
-    private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5);
+    private final LRUCache blockCache;
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final SstPartitionerFixedPrefixFactory tablePartitioner = new SstPartitionerFixedPrefixFactory(1);
     private final Options databaseOptions = new Options();
 
     RocksOptions() {
+        this(false);
+    }
+
+    /**
+     * @param isTuned selects universal compaction and 152 MiB more memory. That saves a third of the CPU time of a node whose payouts
+     *     are in RocksDB. With row files, RocksDB has too little work for that to pay. See journal/row-files.md.
+     */
+    RocksOptions(boolean isTuned) {
+        blockCache = new LRUCache(isTuned ? TUNED_BLOCK_CACHE_BYTES : BLOCK_CACHE_BYTES, 4, false, 0.5);
         // Indexes and filters count against the cache. They are partitioned, so that a miss loads only 4 KiB.
         BlockBasedTableConfig tableConfig = new BlockBasedTableConfig()
                 .setFormatVersion(TABLE_FORMAT_VERSION)
@@ -46,7 +58,8 @@ final class RocksOptions implements AutoCloseable {
                 .setAtomicFlush(true)
                 .setTableFormatConfig(tableConfig)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setCompactionStyle(isTuned ? CompactionStyle.UNIVERSAL : CompactionStyle.LEVEL)
+                .setWriteBufferSize(isTuned ? TUNED_MEMTABLE_BYTES : MEMTABLE_BYTES)
                 .setMaxWriteBufferNumber(2)
                 // Each file of level 0 spans all tables, so that its compaction rewrites the whole next level.
                 .setLevel0FileNumCompactionTrigger(8)

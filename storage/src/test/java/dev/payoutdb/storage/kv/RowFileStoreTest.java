@@ -159,7 +159,11 @@ class RowFileStoreTest {
     @Test
     void movesTheTablesOfAnOlderStoreOutOfRocksDb() throws IOException {
         try (KeyValueStore store = RocksKeyValueStore.open(root)) {
-            writeRows(store, 100);
+            writeFlushedRows(store);
+        }
+        try (KeyValueStore store = RocksKeyValueStore.openTuned(root)) {
+            writeFlushedRows(store);
+            model.assertMatches(store);
         }
         for (int start = 0; start < 2; start++) {
             try (RocksKeyValueStore store = RocksKeyValueStore.open(root, LAYOUT)) {
@@ -175,6 +179,33 @@ class RowFileStoreTest {
                     }
                 }
             }
+        }
+    }
+
+    /** Writes enough tables for a compaction of RocksDB. */
+    private void writeFlushedRows(KeyValueStore store) {
+        for (int count = 0; count < 10; count++) {
+            writeRows(store, 5);
+            store.flush();
+        }
+    }
+
+    @Test
+    void answersReadsDuringAReplacement() {
+        List<Mutation> rows = List.of(createRow("a", "1"), createRow("p", "1"));
+        try (KeyValueStore store = RocksKeyValueStore.open(root, LAYOUT)) {
+            store.write(rows);
+            CompletableFuture<?> replacer = CompletableFuture.runAsync(() -> {
+                for (int count = 0; count < 10; count++) {
+                    store.writeStaged(rows);
+                    store.installStaged(false);
+                }
+            });
+            while (!replacer.isDone()) {
+                rows.forEach(row -> assertThat(store.get(row.key())).isEqualTo(row.value()));
+                assertThat(store.isCached(encode("p-absent"))).isFalse();
+            }
+            replacer.join();
         }
     }
 

@@ -86,8 +86,7 @@ class StoreFaultIT extends AbstractClusterTest {
 
     @Test
     void repairsAFlippedBitInEachKindOfRowFile() throws IOException {
-        startCluster(
-                createOptions().putSetting(Setting.ROW_FILES_ENABLED, 1).putSetting(Setting.ROW_TAIL_BYTES, 64 << 10));
+        startCluster(createOptions().putSetting(Setting.ROW_TAIL_BYTES, 64 << 10));
         payNewPayroll();
         scenario.awaitReplication(0);
         Map<String, String> suffixByNode =
@@ -101,9 +100,12 @@ class StoreFaultIT extends AbstractClusterTest {
         }
         Load load = startLoad();
 
-        for (String node : suffixByNode.keySet()) {
+        for (String node : List.of("node-0-2", "node-0-3", "node-0-4")) {
             awaitCondition("store_repaired", node);
         }
+        // A start reads the logs, so this state cannot be opened.
+        awaitCondition("store_set_aside", FIRST_STANDBY);
+        scenario.awaitRole(0, FIRST_STANDBY, "standby");
         load.stop();
         assertPromisesKept();
     }

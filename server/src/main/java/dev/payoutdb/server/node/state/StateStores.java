@@ -28,7 +28,9 @@ public final class StateStores {
                 String.valueOf(StateLayout.ACCOUNT_PREFIX),
                 String.valueOf(new char[] {StateLayout.CLAIM_PREFIX, StateLayout.PAYOUT_PREFIX}),
                 topology.getSetting(Setting.ROW_TAIL_BYTES));
-        return RocksKeyValueStore.open(directory, topology.getSetting(Setting.ROW_FILES_ENABLED) == 1 ? layout : null);
+        return topology.getSetting(Setting.ROW_FILES_ENABLED) == 1
+                ? RocksKeyValueStore.open(directory, layout)
+                : RocksKeyValueStore.openTuned(directory);
     }
 
     /** Returns {@code store} with caches of all accounts and of the newest claims and payouts, unless row files replace them. */
