@@ -52,7 +52,7 @@ public enum Setting {
     /** How long changed rows stay in memory before they are written to the key-value store. */
     STATE_WRITE_INTERVAL_MS(2_000, 0, 3_600_000),
     /** The estimated heap at which changed rows are written early. A gap may take five times as much. */
-    STATE_GENERATION_BYTES(16 << 20, 1, Integer.MAX_VALUE),
+    STATE_GENERATION_BYTES(48 << 20, 1, Integer.MAX_VALUE),
     /** Applied positions between two flushes of the key-value store. It bounds the log replay at a restart. */
     STATE_FLUSH_POSITIONS(200_000, 1, Integer.MAX_VALUE),
     /** 1 keeps a node's accounts, claims and payouts in row files. With 0, a state without them uses only RocksDB. See journal/row-files.md. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class LargePayoutIT extends AbstractClusterTest {
     /** The bodies of this many payouts exceed a node's heap. */
-    private static final int GAP_SIZE = 40_000;
+    private static final int GAP_SIZE = 70_000;
 
     @Test
     void recoversAndPaysAGapThatIsLargerThanTheHeap() throws IOException {

@@ -214,7 +214,7 @@ final class GapCopy {
         long position = Math.min(copiedPosition, plan.committedPosition());
         if (pendingSyncCount == 0 && position > log.getCommittedPosition() && continuesCommittedLog()) {
             long matchingPosition = Math.min(position, findCommonPosition());
-            context.stateMachine().expectPromotion(plan.evidence().getEndPosition());
+            context.stateMachine().expectPromotion();
             context.stateMachine()
                     .commitThrough(log.findEndOfWholeChunks(log.getCommittedPosition(), matchingPosition));
         }

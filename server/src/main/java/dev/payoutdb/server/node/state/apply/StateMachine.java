@@ -26,14 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachine.class);
 
-    /** By default a gap of 50,000 payouts fits one generation, also without bodies, and is reconciled without a read from the store. */
-    private static final int GAP_GENERATION_FACTOR = 5;
+    /** A payout that is open when its generation ends is written twice and read again, so a failover has larger generations. */
+    private static final int GAP_GENERATION_FACTOR = 2;
 
     /** How long after a catch-up its promotion and first payouts are expected to take, the failure timeout included. */
     private static final long PROMOTION_WINDOW_MS = 3_000;
-
-    /** A larger gap outgrows its generation, and its application would then wait for that one large write. */
-    private static final long MAX_HELD_GAP_POSITIONS = 200_000;
 
     private final Environment environment;
     private final KeyValueStore store;
@@ -43,11 +40,6 @@ public final class StateMachine {
 
     private final List<Runnable> idleWaiters = new ArrayList<>();
     private ApplyPipeline pipeline;
-
-    private boolean holdsGap;
-
-    /** Whether the present gap has outgrown its generation. The rest of it uses ordinary ones, to bound the heap. */
-    private boolean gapSpilled;
 
     private long writtenPosition;
     private long flushedPosition;
@@ -234,11 +226,7 @@ public final class StateMachine {
         }
         pauseAge.observeValue(state.getHeader().getLastPause(), 0);
         detectUnlistedMissingBodies();
-        if (!isInFailover()) {
-            gapSpilled = false;
-        } else if (!gapSpilled && !writing) {
-            holdsGap = true;
-        }
+
         if (isGenerationFull()) {
             writeGeneration();
         }
@@ -249,11 +237,9 @@ public final class StateMachine {
         }
     }
 
-    /** Keeps the changes up to {@code endPosition} in memory if they fit, so that writing them does not delay a promotion. */
-    public void expectPromotion(long endPosition) {
-        if (endPosition - state.getApplied().getPosition() <= MAX_HELD_GAP_POSITIONS) {
-            promotionExpectedUntilMs = environment.loop().monotonicMillis() + PROMOTION_WINDOW_MS;
-        }
+    /** Keeps the next changes in memory while they fit, so that writing them does not delay a promotion. */
+    public void expectPromotion() {
+        promotionExpectedUntilMs = environment.loop().monotonicMillis() + PROMOTION_WINDOW_MS;
     }
 
     private boolean isInFailover() {
@@ -280,7 +266,8 @@ public final class StateMachine {
 
     private boolean isGenerationFull() {
         return state.tables.getDirtyBytes()
-                >= environment.getSetting(Setting.STATE_GENERATION_BYTES) * (holdsGap ? GAP_GENERATION_FACTOR : 1);
+                >= environment.getSetting(Setting.STATE_GENERATION_BYTES)
+                        * (isInFailover() ? GAP_GENERATION_FACTOR : 1);
     }
 
     /** Writes the changed rows if they are old enough. During a reconciliation they are about to change again. */
@@ -309,9 +296,7 @@ public final class StateMachine {
             return;
         }
         writing = true;
-        boolean isLarge = isGenerationFull() || holdsGap;
-        gapSpilled = isInFailover();
-        holdsGap = false;
+        boolean isLarge = state.tables.getDirtyBytes() >= environment.getSetting(Setting.STATE_GENERATION_BYTES);
         long position = state.getApplied().getPosition();
         boolean flush = flushedPosition < requiredFlushPosition
                 || position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);

@@ -34,7 +34,7 @@ public final class PackedRows {
     private static final int PAGE_BITS = 16;
     private static final int PAGE_BYTES = 1 << PAGE_BITS;
     private static final int FIRST_PAGE_BYTES = 1 << 10;
-    private static final int MAX_SPARE_PAGE_COUNT = 256;
+    private static final int MAX_SPARE_PAGE_COUNT = 512;
     private static final int INITIAL_SLOT_COUNT = 16;
 
     /** Clients choose the keys, so the seed differs between processes. No result or order depends on it. */

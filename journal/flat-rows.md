@@ -1,0 +1,58 @@
+# Applying a payout without messages
+
+## The problem
+
+A standby applied a gap at about 10 µs a payout on one event loop, so 500,000 payouts took 5 s of that loop alone. The profile was flat: no method had over 5%.
+Each payout built about 20 Protobuf objects, was serialized field by field, and was parsed twice, because the read-ahead parsed the chunk for its keys.
+
+**Roofline.** A payout has four events: claim, record, batch and receipt. They read about 500 bytes of log, write about 500 bytes of rows, and need about six
+dependent cache misses, for the account and for the two later lookups of the key. That is about 1 µs. A throwaway program without any rule took 1.6 µs on this kind of machine.
+
+The machine was shared, at load averages of 20 to 150. Its CPU times vary by 30% between minutes, so two versions were compared only while they ran at the same time.
+`docs/performance.md` has the quiet figures of the whole failover.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new log and row format, from SBE or FlatBuffers | Not built. Released logs and rows are Protobuf and must still open, so every rule would need two readers, and 150 million rows a migration. Rows have 45 fields, of which an ordinary payout uses 13; fixed offsets or tables of offsets would make every copy larger. Parsing was only 8% of the loop. |
+| A separate fast path for ordinary payouts, behind a guard | Rejected. It states the rules a second time, and each new rule, such as a hold, must remember the guard. |
+| Rules on a new, small interface | Rejected. 128 files name the row's type, the frozen rules of earlier releases included. |
+| **A row class that implements the generated read interface, on the same bytes** | Chosen. The rules and the stored format are unchanged. |
+
+`PayoutRow` has the 13 common fields as Java fields. Its evidence and body are slices of the chunk, so encoding them is a copy. All other fields are in a message, which for an
+ordinary payout is the shared empty one. A rare change builds the whole message, as before. The cost is `ForwardingPayout`, with one line for each generated accessor; a
+test compares every accessor and the bytes with Protobuf's.
+
+## Steps
+
+"Rules alone" is one thread that parses, applies and freezes 2 million payouts with UUID keys over 300,000 accounts, on a store in memory.
+
+| Step | Measure | Before | After |
+|---|---|---|---|
+| `PayoutRow`; records read in place; index pages kept in UTF-8 | `bench state`, loop CPU of a gap, µs a payout | 7.6 | 5.4 |
+| Rows encoded into one reused buffer; hashing 8 bytes at a time; neighbors share their currency, run and credential | Rules alone, µs; bytes allocated | 3.9 to 4.2; 4,480 | 3.4 to 3.8; 2,930 |
+| Other threads parse a backlog, and read and decode its accounts | Share of the loop that they take over | | 37%, of which the earlier read-ahead's bookkeeping was 13% of the loop. Not timed alone. |
+| Pay runs encode themselves, and are packed when they finish; no sorting for a hashed store | Rules alone with runs of 2 payouts on the shard, loop and writer, µs. Not at the same time. | 7.3 and 2.7 | 4.8 and 0.8 |
+| A young generation of 192 MiB and row generations of 48 MiB, instead of 72 and 16 | A cold JVM applies 500,000 payouts whose receipts follow 8,000 payouts later: loop CPU; pauses; process CPU, s. One run each. | 5.3; 4.8; 19.4 | 3.2; 1.4; 12.2 |
+| Row generations of 96 MiB in a failover | The same | 3.2; 1.4; 12.2 | 3.0; 1.1; 10.9 |
+
+The last two rows cost memory: the heap is 512 MiB instead of 256, so a node misses the goal of 512 MiB in all, and keeps the limit of 1 GiB.
+
+An account that another thread has read is current unless a generation in memory has it, or a generation has left memory since the read began. The table counts those departures,
+and the loop then reads the account itself. That concerns a few slices in each generation, and needs no table of loads.
+
+## Wrong guesses
+
+- **`bench state` measured the current rules.** Its log had no epoch start, so it ran the frozen rules of release 0.3.0. The first profile showed that. It now selects the current ones.
+- **A benchmark whose receipts follow within 1,000 payouts stands for a gap.** Its rows stay in the cache and die young. Under a real burst thousands of payouts are open at any time. With
+  generations of 16 MiB, about half of them were open at a generation's end, and so were written, read again and written again. The first two steps took the rules to 3.5 µs, and the real standby's loop still took 10.
+- **Messages that another core has built cost more in cache misses than they save.** That was measured for whole parsed chunks of release 0.4.0. The rows are now a third of that size, and carry their accounts.
+- **Allocation is the main cost.** A third fewer bytes gained about a tenth.
+
+The change filter of a lagging follower removed two hashes for each applied payout, which was 3% of the loop. An applied hash is harmless, so it now removes them only when it needs the space.
+
+## What is left
+
+Hash lookups of rows that have left the cache are 10% of the loop, encoding and packing 13%, and the index of pending payouts 5%. Rows in arrays, which a batch names by their index,
+would remove most of the first and the last. The loop could also leave the encoding to the writer, if finished rows were cheap for the collector.
