@@ -23,20 +23,23 @@ A read is not held if a restore blocks it, or if the router reaches the primary 
 
 ## What failed
 
-The first version took a refusal as `overloaded` to be final. But the router itself causes that overload, by releasing every held read at once. Such a read is now tried again after the
+The first version took a refusal as `overloaded` to be final. But the router itself causes that overload, by releasing every held read at once. Within 5 s of a failover, a refused read is now tried again after the
 usual delay of 200 to 500 ms. The test of that found a second fault: a read kept its random draw for the throttle, so the unlucky 4% were refused on every retry. Each retry now draws again.
+
+With that, no read failed, but the slowest took 2.0 to 2.9 s on an idle machine whose shard paid again after 0.6 s. I had restarted only the reads that waited for the old primary. A lagging follower also waits for it, up to 1.5 s for
+a proof, and the router tries three followers 0.6 s apart. By that arithmetic, such a read reaches the new primary after 1.8 s. Now every open read of the shard goes straight to the new primary, and so does a held one.
 
 `ReadPropertyTest` requires that lagging followers answer over 50 reads in a run, so that it cannot pass without that case. One seed fell to 24, because its sessions now wait where they used to be refused and
 move on. The run now continues past its 12,000 steps until it has those 50. Its seeds and assertions are the same.
 
 ## Result
 
-`bench failover --shards 1 --gap 3000 --warm-up 10 --reads-per-shard 500`, one run each, on a machine at a load average of 90:
+`bench failover --shards 1 --gap 3000 --warm-up 10 --reads-per-shard 500`, one run each, on a machine at a load average of 90, before the last change:
 
 | Death | Paying again | Failed reads | Slowest read |
 |---|---|---|---|
 | Crash | 1.25 s | 0 | 3.0 s |
 | Silent | 2.45 s | 0 | 3.5 s |
 
-The p99 of the reads was within 0.2 s of paying again. We did not find out what delayed the slowest. Two earlier runs with 1,500 reads a second refused most reads as `overloaded`, before the death too:
+The p99 of the reads was within 0.2 s of paying again. Two earlier runs with 1,500 reads a second refused most reads as `overloaded`, before the death too:
 their routers were starved, and had not finished their warm-up.

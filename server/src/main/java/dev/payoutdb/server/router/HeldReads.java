@@ -1,7 +1,6 @@
 package dev.payoutdb.server.router;
 
 import dev.payoutdb.core.proto.Blocker;
-import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.EventLoop;
 import java.util.ArrayList;
@@ -41,11 +40,7 @@ final class HeldReads {
 
     /** Returns whether {@code read}, which would otherwise be refused, is held. */
     boolean tryHold(ShardRead read) {
-        if (reads.size() >= MAX_COUNT
-                || read.blocker != Blocker.NO_BLOCKER
-                || read.lastRefusal == ReadResult.Status.OVERLOADED
-                || !mayWait(read)
-                || (directory.findServingPrimary(read.shard) != null && !mayPrimaryCatchUp(read))) {
+        if (reads.size() >= MAX_COUNT || directory.findServingPrimary(read.shard) != null || !mayWait(read)) {
             return false;
         }
         addRead(read);
@@ -58,7 +53,8 @@ final class HeldReads {
     }
 
     private boolean mayWait(ShardRead read) {
-        return !outages.isDown(read.shard)
+        return read.blocker == Blocker.NO_BLOCKER
+                && !outages.isDown(read.shard)
                 && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.arrivalNanos) < outages.getHoldLimitMs();
     }
 

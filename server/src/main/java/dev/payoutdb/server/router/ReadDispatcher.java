@@ -23,9 +23,11 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,9 @@ final class ReadDispatcher {
         long sentAtNanos;
         long hiddenNanos;
         long sentAtMs;
+        /** The shard's newest epoch whose primary has had the chance to answer these reads. */
+        long epoch;
+
         long firstDeadlineMs = Long.MAX_VALUE;
         boolean acknowledged;
         boolean hedged;
@@ -100,7 +105,7 @@ final class ReadDispatcher {
         this.selector = new ReplicaSelector(directory);
         this.pauseClock = new HiddenPauseClock(environment.loop());
         this.cache = new ReadCache(directory, pauseClock);
-        this.heldReads = new HeldReads(loop, directory, outages, this::restartRead, this::refuseHeldRead);
+        this.heldReads = new HeldReads(loop, directory, outages, read -> restartRead(read, true), this::refuseHeldRead);
         this.requestIds = new RequestIds(environment.createRandomId());
         MeterRegistry metrics = environment.metrics();
         this.followerAnswers = metrics.counter("payoutdb.router.reads.answered", "source", "replica");
@@ -142,11 +147,11 @@ final class ReadDispatcher {
 
     /** Starts the next attempt of {@code read}. If there is none, and none is open, refuses it. */
     private void routeRead(ShardRead read, long nowMs) {
-        if (nowMs < read.deadlineMs && !read.reachedPrimary) {
+        if (!read.isHeld && nowMs < read.deadlineMs && !read.reachedPrimary) {
             if (read.mayRelay && tryRelayRead(read, nowMs)) {
                 return;
             }
-            NodeState follower = selector.selectFollower(read, nowMs);
+            NodeState follower = read.skipsFollowers ? null : selector.selectFollower(read, nowMs);
             if (follower != null) {
                 addAttempt(read, follower, follower.name, false);
                 return;
@@ -171,10 +176,18 @@ final class ReadDispatcher {
         if (read.isHeld) {
             return;
         }
-        read.isHeld = heldReads.tryHold(read);
-        if (!read.isHeld) {
+        if (heldReads.tryHold(read)) {
+            read.isHeld = true;
+        } else if (heldReads.mayPrimaryCatchUp(read)) {
+            read.isHeld = true;
+            loop.schedule(drawRefusalDelayMs(), () -> restartRead(read, false));
+        } else {
             refuseRead(read);
         }
+    }
+
+    private long drawRefusalDelayMs() {
+        return environment.random().nextLong(MIN_REFUSAL_DELAY_MS, MAX_REFUSAL_DELAY_MS);
     }
 
     private void refuseHeldRead(ShardRead read) {
@@ -183,11 +196,13 @@ final class ReadDispatcher {
         }
     }
 
-    private void restartRead(ShardRead read) {
+    /** After a failover, the followers may wait long for a proof, so {@code skipsFollowers} saves their timeouts. */
+    private void restartRead(ShardRead read, boolean skipsFollowers) {
         if (!read.finished) {
             long nowMs = loop.monotonicMillis();
             read.isHeld = false;
             read.forgetAttempts();
+            read.skipsFollowers = skipsFollowers;
             // With its old draw, a read that the throttle has refused would be refused again.
             read.throttleDraw = environment.random().nextDouble();
             read.deadlineMs = nowMs + environment.getSetting(Setting.READ_TIMEOUT_MS);
@@ -195,18 +210,22 @@ final class ReadDispatcher {
         }
     }
 
-    /** Restarts the reads that wait for a primary of {@code shard}, or for the reply of its former one. */
+    /** Sends the reads that were routed in an earlier epoch of {@code shard} to its new primary. A follower may still answer first. */
     void onPrimaryChanged(int shard) {
+        long epoch = directory.getEpoch(shard);
+        Set<ShardRead> lateReads = new LinkedHashSet<>();
         for (Batch batch : sentBatches.values()) {
-            if (batch.toPrimary && batch.node.shard == shard && !batch.node.equals(directory.findPrimary(shard))) {
+            if (batch.node.shard == shard && batch.epoch < epoch) {
+                batch.epoch = epoch;
                 for (int index = 0; index < batch.reads.size(); index++) {
-                    ShardRead read = endAttempt(batch, index, true);
+                    ShardRead read = batch.toPrimary ? endAttempt(batch, index, true) : batch.reads.get(index);
                     if (read != null && !read.isHeld) {
-                        restartRead(read);
+                        lateReads.add(read);
                     }
                 }
             }
         }
+        lateReads.forEach(read -> restartRead(read, true));
         heldReads.releaseReads();
     }
 
@@ -226,6 +245,7 @@ final class ReadDispatcher {
         Batch batch = openBatchesByPath.get(path);
         if (batch == null || batch.reads.size() >= MAX_BATCH_SIZE || batch.toPrimary != toPrimary) {
             batch = new Batch(node, path, toPrimary);
+            batch.epoch = directory.getEpoch(node.shard);
             openBatchesByPath.put(path, batch);
             if (unsentBatches.isEmpty()) {
                 loop.schedule(0, this::sendBatches);
@@ -422,14 +442,7 @@ final class ReadDispatcher {
             return;
         }
         read.finished = true;
-        loop.schedule(environment.random().nextLong(MIN_REFUSAL_DELAY_MS, MAX_REFUSAL_DELAY_MS), () -> {
-            if (heldReads.mayPrimaryCatchUp(read)) {
-                read.finished = false;
-                restartRead(read);
-            } else {
-                failRead(read, error);
-            }
-        });
+        loop.schedule(drawRefusalDelayMs(), () -> failRead(read, error));
     }
 
     private void failRead(ShardRead read, RouterError error) {

@@ -58,7 +58,10 @@ final class ShardRead {
     boolean waitTimedOut;
 
     boolean reachedPrimary;
+    /** The read waits for its restart. */
     boolean isHeld;
+
+    boolean skipsFollowers;
     boolean finished;
 
     ShardRead(

@@ -299,6 +299,23 @@ class ReadRoutingTest {
     }
 
     @Test
+    void readThatWaitsForAFollowersProofIsAlsoSentToTheNextPrimary() {
+        cluster.pay(KEY, ACCOUNT);
+        cluster.setStalled(true);
+        runtime.runFor(1_000);
+        runtime.pausedProcesses.add(PRIMARY);
+        runtime.dropFilter = message -> message.envelope().hasFreshnessProbe();
+        List<Response<StoredAccount>> responses = new ArrayList<>();
+        cluster.router.readAccount(ACCOUNT, withBudget(0), responses::add);
+        runtime.runFor(100);
+
+        cluster.failOver(0, 1, false);
+        runtime.runFor(700);
+
+        assertThat(responses).singleElement().extracting(Response::servedBy).isEqualTo("node-0-1");
+    }
+
+    @Test
     void readsOfAShardWithoutAPrimaryAreHeldOnlyAsLongAsWrites() {
         runtime.pausedProcesses.add(PRIMARY);
         long deathMs = runtime.getNowMs();
