@@ -1,0 +1,52 @@
+# The second replication path
+
+## Problem
+
+A failover's time grows with its gap, and a gap grows while the primary's stream is slow. With the link between the regions cut, the standby received nothing, although the third site's witness had every record and
+was reachable.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Run the catch-up of a suspicion again and again | Rejected. It surveys three witnesses for each round, stores uncommitted tails, and uses the connections that a failover needs. A stall of replication could then not block it without blocking the failover's copy. |
+| Witnesses always push to the followers of their site | Rejected. It adds cost to every ordinary payout, and every record would need a confirmation before it counts as received. |
+| **The follower sends its ordinary fetch to a witness, while it lags** | Chosen. The fetch uses the replication connection, so `stall-replication` blocks it with no new fault, and the simulation's checks of replicated chunks apply. |
+
+## When it runs
+
+The age of the last reply is no signal, because an idle primary holds a fetch for up to 750 ms. Each announcement has the committed position, so a follower lags if it lacks one after 300 ms. It also uses the path while
+it hears no announcement. A healthy follower therefore sends nothing.
+
+A round ends when the follower has reached the witness's committed position. The primary's stream then gets the next 300 ms, so no rule is needed for the way back. During a round the primary's replies are stale, and the follower
+asks it for no more chunks until the round ends.
+
+## What a witness may serve
+
+| Rule | Without it |
+|---|---|
+| Only up to its committed position, which the append that told it had matched | A follower applies a tail that the next epoch discards. |
+| Only whole chunks | A payout without a body looks sendable, and is in no ledger. So in evidence-only mode only the primary's site can serve. |
+| Only while it hears an active primary | Under a cut, the follower stays with its own site's witness, which is cut off too. In a failover, replicas compete with the candidate for that witness. |
+| Only if no forced epoch follows the primary that the follower knows, and never in place of the follower's own tail | Records that the salvage needs are archived before it has read them. |
+
+The chunks lie after the replay point until the primary [confirms them](received-records.md). With only the stream stalled, that takes one report. With the regions cut it never happens, so the next ledger lists the
+whole time of the cut, although nothing is left to copy or apply. Passing the confirmation through a witness would shrink that ledger, and was not built.
+
+## What failed
+
+- **A node of another cluster followed the log.** Its data was of release 0.3.0, whose epochs have no ID, and its last record had the same epoch and position as the witness's base. A primary compares a hash of the epochs, which a witness lacks. An existing
+  scenario found it. The path now needs a last record with an epoch ID.
+- **The first draft fsynced the replay point, and then stored the chunks.** A confirmation in between can clear that replay point. Chunks are now stored with it, and committed after the fsync. This was found by reading.
+- **A witness counted as hearing the primary for a quarter of the failure timeout.** With a long timeout, a follower stayed that long with a witness that was cut off. The limit is now three heartbeats.
+- **Twelve scenarios assumed that only nodes replicate,** for example that a lagging follower needs a snapshot. They now block the second path, with their assertions unchanged.
+
+## Costs
+
+- Only a primary lets a follower trim, so its journal and index grow during a cut. The path stops at a million index entries, or at half of the disk.
+- The primary [paces](catch-up-pacing.md) a catch-up, and a witness does not. It serves one reply of at most 2 MiB in each turn, and other threads read and encrypt it. The effect on commits under load was not measured.
+- One reply is in flight, so the third site delivers at most about 30 MB/s, or 80,000 payouts a second, by calculation.
+
+## Results
+
+In the simulation the standby has each payout within 1 s of its acknowledgement, with the regions cut or only the stream stalled. Five mutants of the rules above are caught.
