@@ -50,3 +50,7 @@ whole time of the cut, although nothing is left to copy or apply. Passing the co
 ## Results
 
 In the simulation the standby has each payout within 1 s of its acknowledgement, with the regions cut or only the stream stalled. Five mutants of the rules above are caught.
+
+On real processes, `FalseFailoverIT` cuts the regions, waits for the standby to reach the primary's position, destroys east, and finds the payroll in the ledger. One more run had 2,000 payouts a second on a shared machine, at a load
+average near 100, and kept every promise. It compared the two nodes' gauges, which are refreshed only once a second. The lag was at most 0.5 s before the cut, and 1.6 s in the 18 s after it, with a median of 0.08 s. That run had a
+failure timeout of 3 s and preceded the limit of three heartbeats. It shows that the path works, and is too coarse to show the 1 s.
