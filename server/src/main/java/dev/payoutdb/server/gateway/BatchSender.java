@@ -35,6 +35,9 @@ final class BatchSender {
     private static final long MAX_PREFETCH_WAIT_MS = 250;
     private static final long RATE_WINDOW_MS = 250;
 
+    /** A slower provider may be queueing the requests, so that a second gateway would only put more payouts in flight. */
+    private static final long MAX_SHARED_LATENCY_MS = 500;
+
     /** The gateway is impaired once this many requests in succession were not written. */
     private static final int MAX_CONSECUTIVE_UNWRITTEN = 3;
 
@@ -156,6 +159,15 @@ final class BatchSender {
         return !breaker.isRecovering()
                 && nowMs - lastAnswerAtMs <= MAX_PREFETCH_WAIT_MS
                 && (hasCapacity() || getOldestRequestAgeMs(nowMs) <= MAX_PREFETCH_WAIT_MS);
+    }
+
+    /** Returns whether only {@code max_in_flight_payouts} delays the next batch, while the provider keeps answering in time. */
+    boolean isLimitedByPayoutsInFlight(long nowMs) {
+        return !queue.isEmpty()
+                && queue.getFirst().getPayoutCount() > breaker.getFreeCount()
+                && !breaker.isRecovering()
+                && nowMs - lastAnswerAtMs <= MAX_PREFETCH_WAIT_MS
+                && getOldestRequestAgeMs(nowMs) <= MAX_SHARED_LATENCY_MS;
     }
 
     long getOldestRequestAgeMs(long nowMs) {

@@ -161,9 +161,10 @@ final class ProviderChannel {
         }
         saturation.recordSample(
                 nowMs,
-                (health.isLoopBusy() || sender.getQueuedPayoutCount() > 0)
-                        && !limiter.isLimiting()
-                        && sender.isProviderResponsive(nowMs));
+                sender.isLimitedByPayoutsInFlight(nowMs)
+                        || ((health.isLoopBusy() || sender.getQueuedPayoutCount() > 0)
+                                && !limiter.isLimiting()
+                                && sender.isProviderResponsive(nowMs)));
     }
 
     /** Each probe takes the place of a submission, or the pulled batches would queue behind it for as long as the backlog lasts. */

@@ -73,6 +73,28 @@ class GatewayLoadTest {
                 .allSatisfy(primary -> assertThat(primary.abandonedCount).isZero());
     }
 
+    @ParameterizedTest(name = "latency {0} ms")
+    @CsvSource({"200, true", "300, true", "450, true", "2000, false"})
+    void asksForAnotherGatewayWhileItsPayoutsInFlightLimitAResponsiveBank(int latencyMs, boolean expected) {
+        createCluster(40, action -> fixture.loop.schedule(12, action));
+        fixture.bank.limits = new BankProvider.Limits(5_000, 60);
+        fixture.bank.latencyMs = latencyMs;
+        primaries.forEach(primary -> primary.createPayouts(25_000));
+        fixture.loop.advance(3_000);
+        List<Boolean> statements = new ArrayList<>();
+        Consumer<GatewayFixture.Sent> forward = fixture.onSend;
+        fixture.onSend = sent -> {
+            if (sent.envelope().getPull().getMaxPayouts() > 0) {
+                statements.add(sent.envelope().getPull().getSaturated());
+            }
+            forward.accept(sent);
+        };
+
+        fixture.loop.advance(3_000);
+
+        assertThat(statements).containsOnly(expected);
+    }
+
     @ParameterizedTest(name = "{1} requests/s of {0} payouts")
     @CsvSource({"1000, 100", "100, 20", "50, 5"})
     void sharesASaturatedProviderFairlyAndHoldsLittle(int requestSize, int requestRate) {
