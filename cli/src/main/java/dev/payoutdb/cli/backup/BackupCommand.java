@@ -13,6 +13,7 @@ import dev.payoutdb.cli.support.Text;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.PayoutdbException.UnavailableException;
+import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.proto.StateHeader;
 import java.io.Closeable;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -83,9 +85,10 @@ public final class BackupCommand {
         @Option(
                 names = "--max-rate",
                 paramLabel = "MIB",
-                defaultValue = "10",
-                description = "MiB read each second, from all shards together. Default: ${DEFAULT-VALUE}.")
-        int maxMebibytesPerSecond;
+                description =
+                        "MiB read each second, from all shards together. Default: enough for about 2 hours, and at least 10.")
+        @Nullable
+        Integer maxMebibytesPerSecond;
 
         @Option(
                 names = "--max-staleness",
@@ -101,7 +104,7 @@ public final class BackupCommand {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            checkUsage(maxMebibytesPerSecond >= 1, "--max-rate must be at least 1");
+            checkUsage(maxMebibytesPerSecond == null || maxMebibytesPerSecond >= 1, "--max-rate must be at least 1");
             checkUsage(maxStalenessSeconds >= 5, "--max-staleness must be at least 5");
             BackupDirectory backup = new BackupDirectory(outputDirectory);
             try (PayoutdbClient client = new PayoutdbClient(createClientOptions(LocalClusterAccess::backupToken));
@@ -113,10 +116,14 @@ public final class BackupCommand {
 
         private BackupManifest writeBackup(OperatorClient operator, BackupDirectory backup)
                 throws IOException, InterruptedException {
-            RateLimiter limiter = RateLimiter.create(Math.scalb((double) maxMebibytesPerSecond, 20));
             long createdAtMs = System.currentTimeMillis();
+            List<Shard> sourceShards = operator.listShards();
+            double mebibytesPerSecond = maxMebibytesPerSecond == null
+                    ? BackupRate.computeMebibytesPerSecond(sourceShards)
+                    : maxMebibytesPerSecond;
+            RateLimiter limiter = RateLimiter.create(Math.scalb(mebibytesPerSecond, 20));
             List<CopiedShard> shards = Tasks.runAll(
-                    operator.listShards(), THREAD_COUNT, shard -> copyShard(operator, shard.shard(), backup, limiter));
+                    sourceShards, THREAD_COUNT, shard -> copyShard(operator, shard.shard(), backup, limiter));
             BackupManifest manifest = new BackupManifest(
                     BackupManifest.FORMAT_VERSION,
                     UUID.randomUUID().toString(),

@@ -31,9 +31,13 @@ public final class BackupEndpoint {
     private static final int MAX_FIRST_PAGE_ATTEMPTS = 25;
 
     /** Small, because the loop that copies a page also forwards payouts. */
-    private static final int PAGE_BYTES = 32 << 10;
+    private static final int MIN_PAGE_BYTES = 32 << 10;
 
-    private static final long RESERVED_BYTES = 3L * PAGE_BYTES;
+    /** A page grows with its shard up to this size, because small ones limit a stream to 10 MiB a second. */
+    private static final int MAX_PAGE_BYTES = 256 << 10;
+
+    private static final int PAYOUTS_PER_PAGE_BYTE = 200;
+    private static final long RESERVED_PAGE_COUNT = 3;
 
     /** The client's rate limit alone allows bursts as large as the socket buffers, which saturate the loop. */
     private static final long PAGE_DELAY_MS = 3;
@@ -52,23 +56,30 @@ public final class BackupEndpoint {
         NodeReport report = selectFollower(
                 client.getPathShard(exchange),
                 exchange.getQuery().getMaxStalenessMs().orElse(DEFAULT_MAX_STALENESS_MS));
-        exchange.reserve(RESERVED_BYTES);
+        exchange.reserve(RESERVED_PAGE_COUNT * computePageBytes(report));
         exchange.setServedBy(report.process().name());
         requestFirstPage(exchange, report, 1);
     }
 
+    private static int computePageBytes(NodeReport follower) {
+        return Math.clamp(
+                requireNonNull(follower.status()).getAppliedPayoutCount() / PAYOUTS_PER_PAGE_BYTE,
+                MIN_PAGE_BYTES,
+                MAX_PAGE_BYTES);
+    }
+
     /** The report's staleness is that of the state in memory, so the store must first reach the report's position. */
     private void requestFirstPage(Exchange exchange, NodeReport report, int attempt) {
-        String follower = report.process().name();
+
         SnapshotRead.Builder read = SnapshotRead.newBuilder()
                 .setSnapshotId(environment.createRandomId())
                 .setMinPosition(requireNonNull(report.status()).getApplied().getPosition());
-        readPage(exchange, follower, read, page -> {
+        readPage(exchange, report, read, page -> {
             if (page.getExpired() && attempt < MAX_FIRST_PAGE_ATTEMPTS) {
                 exchange.continueAfter(
                         client.delay(FIRST_PAGE_RETRY_DELAY_MS), _ -> requestFirstPage(exchange, report, attempt + 1));
             } else {
-                writePage(exchange, follower, page);
+                writePage(exchange, report, page);
             }
         });
     }
@@ -105,28 +116,29 @@ public final class BackupEndpoint {
                 + (status != null && status.getRole() == NodeStatus.Role.STANDBY ? 1 : 0);
     }
 
-    private void requestPage(Exchange exchange, String follower, long snapshotId, ByteString startKey) {
+    private void requestPage(Exchange exchange, NodeReport follower, long snapshotId, ByteString startKey) {
         SnapshotRead.Builder read =
                 SnapshotRead.newBuilder().setSnapshotId(snapshotId).setStartKey(startKey);
         readPage(exchange, follower, read, page -> writePage(exchange, follower, page));
     }
 
     private void readPage(
-            Exchange exchange, String follower, SnapshotRead.Builder read, Continuation<SnapshotPage> onPage) {
+            Exchange exchange, NodeReport follower, SnapshotRead.Builder read, Continuation<SnapshotPage> onPage) {
         router.readSnapshot(
-                follower,
-                read.setMaxBytes(PAGE_BYTES).build(),
+                follower.process().name(),
+                read.setMaxBytes(computePageBytes(follower)).build(),
                 PAGE_TIMEOUT_MS,
                 exchange.<Result<SnapshotPage>>createCallback(
                         result -> onPage.accept(Item.from(result).getOrThrow())));
     }
 
-    private void writePage(Exchange exchange, String follower, SnapshotPage page) throws IOException {
+    private void writePage(Exchange exchange, NodeReport follower, SnapshotPage page) throws IOException {
         boolean isFirst = page.getStartKey().isEmpty();
         if (page.getExpired() || (isFirst && page.getKeysCount() == 0)) {
             throw new Problem(
                     ProblemCode.SHARD_UNAVAILABLE,
-                    "node=%s has no readable snapshot that is fresh enough.".formatted(follower));
+                    "node=%s has no readable snapshot that is fresh enough."
+                            .formatted(follower.process().name()));
         }
         if (page.getKeysCount() == 0) {
             exchange.endStream(Buffer.buffer());
