@@ -216,8 +216,16 @@ public final class Session {
 
     /** Returns a cursor of the change feed that skips every change up to now. */
     public String getCurrentChangeCursor() {
+        return getCurrentChangeCursor(null);
+    }
+
+    /** As {@link #getCurrentChangeCursor()}, for the changes of one {@code shard}, or of all if it is null. */
+    public String getCurrentChangeCursor(@Nullable Integer shard) {
         return executor.execute(
-                        new ApiRequest(ApiRequest.Kind.READ, "/v1/payout-changes?start=now", null),
+                        new ApiRequest(
+                                ApiRequest.Kind.READ,
+                                ApiRequest.addParameter("/v1/payout-changes?start=now", "shard", shard),
+                                null),
                         tokens,
                         ChangePage.class)
                 .nextCursor();
@@ -225,7 +233,13 @@ public final class Session {
 
     /** Returns up to {@code limit} payouts that were created or have changed after {@code cursor}, or since the beginning if it is null. */
     public ChangePage readChanges(@Nullable String cursor, int limit) {
-        String target = ApiRequest.addParameter("/v1/payout-changes?limit=" + limit, "cursor", cursor);
+        return readChanges(cursor, limit, null);
+    }
+
+    /** As {@link #readChanges(String, int)}, for one {@code shard}, or for all if it is null. A cursor belongs to that choice. */
+    public ChangePage readChanges(@Nullable String cursor, int limit, @Nullable Integer shard) {
+        String target = ApiRequest.addParameter(
+                ApiRequest.addParameter("/v1/payout-changes?limit=" + limit, "shard", shard), "cursor", cursor);
         return executor.execute(new ApiRequest(ApiRequest.Kind.READ, target, null), tokens, ChangePage.class);
     }
 

@@ -33,6 +33,12 @@ public final class ChangesCommand extends OperatorCommand {
     @Option(names = "--from-now", description = "Without a saved cursor, skip all earlier changes.")
     private boolean startsNow;
 
+    @Option(
+            names = "--shard",
+            paramLabel = "N",
+            description = "Only this shard's changes, so that several readers can divide the feed.")
+    private @Nullable Integer shard;
+
     @Option(names = "--watch", description = "Wait for further changes until interrupted.")
     private boolean isWatching;
 
@@ -49,12 +55,12 @@ public final class ChangesCommand extends OperatorCommand {
             cursor = Files.readString(cursorFile).strip();
             checkUsage(!cursor.isEmpty(), "--cursor-file is empty. Delete it to start again.");
         } else if (startsNow) {
-            cursor = client.openSession().getCurrentChangeCursor();
+            cursor = client.openSession().getCurrentChangeCursor(shard);
         }
         List<Integer> unavailableShards = List.of();
         while (true) {
             // The cursor orders the pages. A session's token would end the feed at a forced failover.
-            ChangePage page = client.openSession().readChanges(cursor, Listing.MAX_PAGE_SIZE);
+            ChangePage page = client.openSession().readChanges(cursor, Listing.MAX_PAGE_SIZE, shard);
             page.data().forEach(terminal::printJson);
             if (terminal.isOutputClosed()) {
                 throw new CommandException("Standard output was closed, so the cursor was not advanced");
