@@ -68,7 +68,13 @@ public final class GatewayLoad {
     private long receiptCount;
     private long abandonedCount;
 
-    /** The arguments are the bank's URL, the store's directory, payouts a second, seconds, and whether to scan the log. */
+    /** No further payout is created, and each scan reads the whole log. */
+    private volatile boolean isStopped;
+
+    /**
+     * The arguments are the bank's URL, the store's directory, payouts a second, seconds, and whether to scan the log. The property
+     * {@code scan_seconds} adds a time without payouts, in which the whole log is read again and again.
+     */
     public static void main(String[] arguments) throws Exception {
         new GatewayLoad()
                 .runLoad(
@@ -76,11 +82,13 @@ public final class GatewayLoad {
                         Path.of(arguments[1]),
                         Integer.parseInt(arguments[2]),
                         Integer.parseInt(arguments[3]),
-                        Boolean.parseBoolean(arguments[4]));
+                        Boolean.parseBoolean(arguments[4]),
+                        Integer.getInteger("scan_seconds", 0));
         System.exit(0);
     }
 
-    private void runLoad(URI bankUrl, Path directory, int payoutRate, int seconds, boolean scansLog) throws Exception {
+    private void runLoad(URI bankUrl, Path directory, int payoutRate, int seconds, boolean scansLog, int scanSeconds)
+            throws Exception {
         List<ProcessSpec> nodes = new ArrayList<>();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             nodes.add(new ProcessSpec("node-" + shard, ProcessKind.NODE, "east", shard, ""));
@@ -124,7 +132,8 @@ public final class GatewayLoad {
             primaryThread.execute(() -> primaries.forEach(Primary::sendRead));
         }
         long[] previous = takeSample(metrics);
-        for (int elapsedSeconds = 5; elapsedSeconds <= seconds; elapsedSeconds += 5) {
+        for (int elapsedSeconds = 5; elapsedSeconds <= seconds + scanSeconds; elapsedSeconds += 5) {
+            isStopped = elapsedSeconds > seconds;
             Thread.sleep(5_000);
             long[] sample = takeSample(metrics);
             long sentCount = sample[0] - previous[0];
@@ -137,8 +146,8 @@ public final class GatewayLoad {
                     sample[4] - previous[4],
                     sample[3],
                     abandonedCount,
-                    payoutRate == 0 ? "receipt" : "payout",
-                    (sample[2] - previous[2]) / 1e3 / Math.max(1, payoutRate == 0 ? scannedCount : sentCount));
+                    isStopped ? "receipt" : "payout",
+                    (sample[2] - previous[2]) / 1e3 / Math.max(1, isStopped ? scannedCount : sentCount));
             previous = sample;
         }
     }
@@ -210,7 +219,7 @@ public final class GatewayLoad {
         }
 
         void createPayouts(long totalCount) {
-            createdCount = totalCount;
+            createdCount = isStopped ? createdCount : totalCount;
             servePulls();
         }
 
@@ -250,8 +259,13 @@ public final class GatewayLoad {
                 scannedCount += page.getLogCursor().getOffset() - cursor.getOffset();
                 cursor = page.getLogCursor();
             }
+            if (isStopped && !page.getFailed() && page.getNextCursor().isEmpty()) {
+                cursor = ReceiptLogCursor.getDefaultInstance();
+            }
             primaryThread.schedule(
-                    this::sendRead, page.getFailed() ? 200 : page.getNextRoundDelayMs(), TimeUnit.MILLISECONDS);
+                    this::sendRead,
+                    page.getFailed() ? 200 : isStopped ? 0 : page.getNextRoundDelayMs(),
+                    TimeUnit.MILLISECONDS);
         }
 
         void sendRead() {

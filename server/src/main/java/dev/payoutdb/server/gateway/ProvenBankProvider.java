@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Receipt;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -88,10 +89,17 @@ final class ProvenBankProvider implements BankProvider {
 
     @Override
     public void readReceiptLog(String cursor, Consumer<ReadResult> onResult) {
-        readReceiptLog(cursor, _ -> {}, onResult);
+        List<ReadResult> pages = new ArrayList<>(1);
+        readReceiptLog(
+                cursor,
+                pages::add,
+                result -> onResult.accept(result instanceof ReadResult.Page ? pages.getFirst() : result));
     }
 
-    /** As the other form. {@code onUnprovenPage} gets the page before its proof, so that the next one can be requested meanwhile. */
+    /**
+     * As the other form. {@code onUnprovenPage} gets the page before its proof, so that the next one can be requested meanwhile. The
+     * page that {@code onResult} gets may omit the receipts, which would otherwise outlive a young collection.
+     */
     void readReceiptLog(String cursor, Consumer<ReadResult.Page> onUnprovenPage, Consumer<ReadResult> onResult) {
         adapter.readReceiptLog(cursor, unchecked -> {
             ReadResult result = checkRead(unchecked);
@@ -113,12 +121,16 @@ final class ProvenBankProvider implements BankProvider {
                 onResult.accept(result);
                 return;
             }
+            ReadResult retained =
+                    result instanceof ReadResult.Page page && !page.nextCursor().isEmpty()
+                            ? new ReadResult.Page(List.of(), page.nextCursor())
+                            : result;
             proof.awaitNextProof(failure -> {
-                if (failure.isEmpty() && result instanceof ReadResult.Page page) {
+                if (failure.isEmpty() && retained instanceof ReadResult.Page page) {
                     lastProvenPage = digest;
-                    proof.offerAnchors(page.nextCursor().isEmpty() ? page.receipts() : List.of());
+                    proof.offerAnchors(page.receipts());
                 }
-                onResult.accept(failure.<ReadResult>map(ReadResult.Failed::new).orElse(result));
+                onResult.accept(failure.<ReadResult>map(ReadResult.Failed::new).orElse(retained));
             });
         });
     }

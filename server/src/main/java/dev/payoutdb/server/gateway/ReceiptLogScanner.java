@@ -19,9 +19,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,8 +37,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves scans of the provider's receipt log, so that shards that scan at about the same time share each page.
  *
- * <p>It fetches one page at a time, the earliest that a scan needs, and caches the last few. The next fetch overlaps the page's
- * proof. A scan that is ahead waits for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
+ * <p>It fetches the earliest page that a scan needs, and caches the last few. The next fetch overlaps the page's proof, and even
+ * its request if an earlier scan has shown where the page ends. A scan that is ahead waits for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
  * that all shards start theirs together.
  *
  * <p>The last page serves only periodic reads, and those that arrived before it was requested. So the end of any other
@@ -46,10 +48,13 @@ import org.slf4j.LoggerFactory;
  */
 final class ReceiptLogScanner {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptLogScanner.class);
-    private static final int CACHED_PAGE_COUNT = 8;
+    private static final int CACHED_PAGE_COUNT = 16;
 
-    /** A proof ends within two round trips: that of the running probe, and its own. */
-    private static final int MAX_FETCH_COUNT = 3;
+    /** No page is fetched further than this ahead of the slowest scan. */
+    private static final int MAX_FETCH_COUNT = CACHED_PAGE_COUNT / 2;
+
+    /** Covers three lag bounds of 5 minutes at 120,000 receipts a second. */
+    private static final int MAX_KNOWN_PAGE_ENDS = 12_000;
     /** A scan without a read for this long delays no other, and pages unused for this long are dropped. */
     private static final long IDLE_TIMEOUT_MS = 2_000;
     /** The longest wait of one read for the scans behind it. */
@@ -88,6 +93,10 @@ final class ReceiptLogScanner {
 
         boolean isProven;
 
+        /** Where the page is expected to end, if the next one may be requested before it arrives. */
+        @Nullable
+        ReceiptLogCursor predictedEnd;
+
         Fetch(ReceiptLogCursor cursor, long readSequence, long requestedAtMs) {
             this.cursor = cursor;
             this.readSequence = readSequence;
@@ -121,6 +130,9 @@ final class ReceiptLogScanner {
 
     /** Oldest first. Each cursor may have come from the previous page, so a page counts only after those before it. */
     private final List<Fetch> fetches = new ArrayList<>();
+
+    /** The ends of the full pages that were read, by the provider's cursor of their start. They are only predictions. */
+    private final SequencedMap<String, ReceiptLogCursor> knownPageEnds = new LinkedHashMap<>();
 
     ReceiptLogScanner(
             Environment environment, ProvenBankProvider provider, RequestLimiter limiter, BatchSender sender) {
@@ -206,7 +218,7 @@ final class ReceiptLogScanner {
                 .mapToLong(cached -> cached.page().getReceiptCount())
                 .max()
                 .orElse(0);
-        long maxOffset = slowestOffset + pageReceiptCount * CACHED_PAGE_COUNT / 2;
+        long maxOffset = slowestOffset + pageReceiptCount * MAX_FETCH_COUNT;
         Optional<ReceiptLogCursor> overdue = waitingReads.stream()
                 .filter(read -> nowMs - read.arrivedAtMs() >= MAX_YIELD_MS)
                 .map(WaitingRead::cursor)
@@ -219,7 +231,9 @@ final class ReceiptLogScanner {
     }
 
     private boolean mayFetch() {
-        return fetches.isEmpty() || (fetches.size() < MAX_FETCH_COUNT && fetches.getLast().page != null);
+        return fetches.isEmpty()
+                || (fetches.size() < MAX_FETCH_COUNT
+                        && (fetches.getLast().page != null || fetches.getLast().predictedEnd != null));
     }
 
     private boolean needsFetch(ReceiptLogCursor cursor) {
@@ -231,6 +245,8 @@ final class ReceiptLogScanner {
         prefetchCursor = cursor.equals(prefetchCursor) ? null : prefetchCursor;
         Fetch fetch = new Fetch(cursor, readCount, environment.loop().monotonicMillis());
         fetches.add(fetch);
+        fetch.predictedEnd = knownPageEnds.get(cursor.getProviderCursor());
+        prefetchCursor = fetch.predictedEnd == null ? prefetchCursor : fetch.predictedEnd;
         limiter.takePermit();
         environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
         provider.readReceiptLog(cursor.getProviderCursor(), page -> routePage(fetch, page), result -> {
@@ -263,7 +279,7 @@ final class ReceiptLogScanner {
     /** Discards {@code failed}, and everything that may have its cursor from that page. */
     private void cancelFetches(Fetch failed) {
         fetches.subList(fetches.indexOf(failed), fetches.size()).clear();
-        prefetchCursor = failed.page == null ? prefetchCursor : null;
+        prefetchCursor = failed.page == null && failed.predictedEnd == null ? prefetchCursor : null;
     }
 
     private void routePage(Fetch fetch, ReadResult.Page unproven) {
@@ -286,7 +302,20 @@ final class ReceiptLogScanner {
                         () -> {
                             ReceiptLogPage page = routed.getFirst();
                             fetch.page = page;
-                            if (fetches.contains(fetch) && !page.isLast() && !(fetch.isProven && fetches.size() == 1)) {
+                            if (!fetches.contains(fetch)) {
+                                return;
+                            }
+                            if (fetch.predictedEnd != null
+                                    && (page.isLast() || !fetch.predictedEnd.equals(page.getEnd()))) {
+                                // The later fetches have cursors and offsets that no scan reaches now.
+                                fetches.subList(fetches.indexOf(fetch) + 1, fetches.size())
+                                        .clear();
+                                prefetchCursor = null;
+                                knownPageEnds.clear();
+                            }
+                            if (!page.isLast()
+                                    && !(fetch.isProven && fetches.size() == 1)
+                                    && needsFetch(page.getEnd())) {
                                 prefetchCursor = page.getEnd();
                             }
                             cacheProvenPages();
@@ -296,7 +325,14 @@ final class ReceiptLogScanner {
     private void cacheProvenPages() {
         while (!fetches.isEmpty() && fetches.getFirst().isProven && fetches.getFirst().page != null) {
             Fetch fetch = fetches.removeFirst();
-            completeFetch(requireNonNull(fetch.page), fetch.readSequence, fetch.requestedAtMs);
+            ReceiptLogPage page = requireNonNull(fetch.page);
+            if (!page.isLast()) {
+                knownPageEnds.putLast(fetch.cursor.getProviderCursor(), page.getEnd());
+            }
+            if (knownPageEnds.size() > MAX_KNOWN_PAGE_ENDS) {
+                knownPageEnds.pollFirstEntry();
+            }
+            completeFetch(page, fetch.readSequence, fetch.requestedAtMs);
         }
     }
 

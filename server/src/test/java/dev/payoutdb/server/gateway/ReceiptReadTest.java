@@ -248,6 +248,39 @@ class ReceiptReadTest {
                 .isEqualTo(pageCount + 1);
     }
 
+    @Test
+    void readsKnownPagesAgainInParallel() {
+        int pageCount = 100;
+        startProvenScan(pageCount).awaitKeys();
+        int firstReadCount = bank.logReadCount;
+        fixture.loop.advance(10_000);
+
+        PagedRead scan = new PagedRead(0, createProvenScan());
+        fixture.loop.advance(pageCount * bank.latencyMs * 2 / 5);
+
+        assertThat(scan.complete).isTrue();
+        assertThat(scan.awaitKeys()).isEqualTo(listKeysOfFirstShard());
+        assertThat(bank.logReadCount).isEqualTo(2 * firstReadCount);
+    }
+
+    /** The third page keeps its cursors and gains entries, so every predicted offset after it is false. */
+    @Test
+    void countsTheEntriesThatHaveAppearedInAKnownPage() {
+        PagedRead firstScan = startProvenScan(30);
+        advanceUntilLogRead(2);
+        bank.omittedEntryCount = 10;
+        advanceUntilLogRead(3);
+        bank.omittedEntryCount = 0;
+        firstScan.awaitKeys();
+        assertThat(firstScan.endOffset).isEqualTo(bank.receipts.size() - 10);
+        fixture.loop.advance(10_000);
+
+        PagedRead scan = new PagedRead(0, createProvenScan());
+
+        assertThat(scan.awaitKeys()).isEqualTo(listKeysOfFirstShard());
+        assertThat(scan.endOffset).isEqualTo(bank.receipts.size());
+    }
+
     /** The other server's page is shorter, so every offset after it is false. */
     @Test
     void discardsThePagesAfterOneThatFailsItsProof() {
