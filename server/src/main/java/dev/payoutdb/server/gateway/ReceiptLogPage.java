@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceiptLogPage {
     /**
-     * A receipt in {@link #encoded}, whose body is its last field.
+     * A receipt in {@link #encoded}.
      *
      * @param replacedClaimShard has the claim of the key in {@code replaces}, and is {@code claimShard} without one
      * @param fingerprint null unless it covers the receipt
      */
     private record RoutedReceipt(
             int startOffset,
-            int bodyOffset,
+
             int endOffset,
             int receiptIdHash,
             boolean isInvalid,
@@ -200,12 +200,16 @@ final class ReceiptLogPage {
                         }
                         continue;
                     }
-                    int endOffset = read.getIncludeBodies() ? routed.endOffset() : routed.bodyOffset();
-                    output.writeByteArray(
-                            ReceiptPage.RECEIPTS_FIELD_NUMBER,
-                            encoded,
-                            routed.startOffset(),
-                            endOffset - routed.startOffset());
+                    if (read.getIncludeBodies()) {
+                        output.writeByteArray(
+                                ReceiptPage.RECEIPTS_FIELD_NUMBER,
+                                encoded,
+                                routed.startOffset(),
+                                routed.endOffset() - routed.startOffset());
+                    } else {
+                        output.writeMessage(
+                                ReceiptPage.RECEIPTS_FIELD_NUMBER, ReceiptStore.stripBody(readReceipt(routed)));
+                    }
                 }
             }
             output.flush();
@@ -217,12 +221,9 @@ final class ReceiptLogPage {
 
     private static RoutedReceipt writeReceipt(ShardMap shardMap, Receipt receipt, CodedOutputStream output) {
         int startOffset = output.getTotalBytesWritten();
-        Receipt summary = ReceiptStore.stripBody(receipt);
+
         try {
-            summary.writeTo(output);
-            if (!receipt.getBody().isEmpty()) {
-                output.writeBytes(Receipt.BODY_FIELD_NUMBER, receipt.getBody());
-            }
+            receipt.writeTo(output);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode receipt_id=" + receipt.getReceiptId(), e);
         }
@@ -230,7 +231,6 @@ final class ReceiptLogPage {
         int claimShard = shardMap.getClaimShard(receipt.getIdempotencyKey());
         return new RoutedReceipt(
                 startOffset,
-                startOffset + summary.getSerializedSize(),
                 output.getTotalBytesWritten(),
                 receipt.getReceiptId().hashCode(),
                 !receipt.getInvalidReason().isEmpty(),
