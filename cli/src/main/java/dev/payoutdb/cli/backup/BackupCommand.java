@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -119,7 +120,12 @@ public final class BackupCommand {
             long createdAtMs = System.currentTimeMillis();
             List<Shard> sourceShards = operator.listShards();
             double mebibytesPerSecond = maxMebibytesPerSecond == null
-                    ? BackupRate.computeMebibytesPerSecond(sourceShards)
+                    ? BackupRate.computeMebibytesPerSecond(
+                            sourceShards.size(),
+                            sourceShards.stream()
+                                    .map(Shard::payoutCount)
+                                    .filter(Objects::nonNull)
+                                    .toList())
                     : maxMebibytesPerSecond;
             RateLimiter limiter = RateLimiter.create(Math.scalb(mebibytesPerSecond, 20));
             List<CopiedShard> shards = Tasks.runAll(

@@ -1,9 +1,7 @@
 package dev.payoutdb.cli.backup;
 
-import dev.payoutdb.client.model.Shard;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 
 /** The default of {@code --max-rate}. See journal/backup-rate.md. */
 final class BackupRate {
@@ -15,15 +13,11 @@ final class BackupRate {
 
     private BackupRate() {}
 
-    /** Returns the rate that copies {@code shards} in {@link #TARGET_DURATION}. A shard without a count is taken to be average. */
-    static int computeMebibytesPerSecond(List<Shard> shards) {
-        double meanPayoutCount = shards.stream()
-                .map(Shard::payoutCount)
-                .filter(Objects::nonNull)
-                .mapToLong(Long::longValue)
-                .average()
-                .orElse(0);
-        double mebibytes = Math.scalb(meanPayoutCount * shards.size() * ESTIMATED_PAYOUT_BYTES, -20);
+    /** Returns the rate that copies {@code shardCount} shards in {@link #TARGET_DURATION}. One without a known count is taken to be average. */
+    static int computeMebibytesPerSecond(int shardCount, List<Long> knownPayoutCounts) {
+        double meanPayoutCount =
+                knownPayoutCounts.stream().mapToLong(Long::longValue).average().orElse(0);
+        double mebibytes = Math.scalb(meanPayoutCount * shardCount * ESTIMATED_PAYOUT_BYTES, -20);
         return Math.max(MIN_MEBIBYTES_PER_SECOND, (int) Math.ceil(mebibytes / TARGET_DURATION.toSeconds()));
     }
 }
