@@ -1,0 +1,21 @@
+# A backup's default rate
+
+## Problem
+
+`backup create` read 10 MiB a second, whatever the cluster held. Six years of the target's payouts are about 800 GB of rows, or 22 hours. A higher `--max-rate` did not help much:
+the router sends 32 KiB every 3 ms, and the command copies four shards at once.
+
+## Options
+
+These were compared by reasoning, with the [measured costs](restores.md#the-cost-of-a-backup).
+
+| Option | Result |
+|---|---|
+| No limit | A small cluster's backup would raise the acknowledgements' p99, as pages of 256 KiB at 20 MiB a second did. |
+| 10 MiB a second for each shard | 400 MiB a second for 40 empty shards too, and no help for one large shard. |
+| More shards at once | A page of 32 KiB costs a router's loop about 1 ms, so 115 MiB a second would take almost four loops. |
+| **A rate that takes 2 hours, and pages that grow with the shard** | Chosen. Below 190 million payouts the rate stays at 10 MiB a second, and below 6.5 million a shard's pages stay at 32 KiB. |
+
+The size is estimated as 400 bytes a payout, because the shards' statuses have the count. A page reaches 256 KiB at 52 million payouts, where it costs the loop about 0.3 ms.
+
+**Not measured:** a backup of a large cluster, and its effect on acknowledgements. Only the computation of the rate has a test.

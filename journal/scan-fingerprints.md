@@ -1,0 +1,67 @@
+# Reading the bank's log at ten times the load
+
+## Problem
+
+Every entry of the bank's log is checked by two shards: that of its account, and that of its key. The target is 30 million payouts in 10 minutes, 120,000 a second at the peak,
+and a bank that takes 200 ms a request.
+
+| Who reads a receipt | Times | Cost before this work |
+|---|---|---|
+| The periodic scan, from the last cursor | 1. The log's last page is read again until it is full, which adds about 5,000 receipts in each 10 s. | Gateway: fetch, decode, two hashes, encode, and compress for two shards. Each primary: decompress, parse, and read a claim and a payout. |
+| The scan from the stable cursor, once in a lag bound | 2, or none if the bank states a bound of 0 | The same |
+| `LoggedReceiptCheck` | 0. Once for a new primary, and when a receipt is missing. | A walk of the change index |
+| `ReceiptRereader` | One lookup a day for 14 days, but at most 2,000 receipts a second in all | At most 2% of the peak |
+| `FailureCheck` | Only for returns and replacements | |
+| `LogComparison` | The whole log, after a failover | As the scan |
+
+These counts are from reading the code. So the recent checks added almost nothing, and the three scans are the cost. A local cluster's bank states a bound of 0, so **the benchmarks show only one of the three.**
+
+**A wrong guess.** We expected the limit of 117,000 receipts a second that `audit` has. `benchmarks/gateway` showed 16,000 to 18,000. That earlier figure is for 40 ms a request, and since then each page also waits for a probe.
+One page took two round trips, and the decoding on top.
+
+## Fingerprints
+
+Nearly every entry repeats a receipt that the shard already has, and a claim that it already has.
+
+| Option | Result |
+|---|---|
+| One digest for each batch | Rejected by reasoning. The log's pages do not follow batches, and a key's shard knows no batch. |
+| Fingerprints beside the receipts, so that the primary parses less | It saves the rows, but not the gateway's encoding and compression, which were 3 µs a receipt on its event loop. |
+| **Fingerprints instead of the receipts, and a second read if one is unknown** | Chosen. 24 bytes a receipt instead of about 460 before compression. |
+| Fingerprints from the gateway's reports | Rejected. Only those from the applied rows are, by construction, what the verification would have compared. |
+
+A payment's fingerprint covers the key, the payment hash, the receipt ID and the result. A claim's covers the key and the account. A return, a replacement, an invalid entry and one without the cluster's tag have none,
+and always travel whole. A payout with a return or a conflict withdraws its fingerprint. An unknown fingerprint only costs the usual verification, so the set may forget anything: it is empty after a failover, and holds at least the last 1.5 million in 24 MiB.
+An entry that differs passes with a probability of under 2 in 10^13.
+
+The second read is answered from the gateway's cache, and the primary still filters it by fingerprints before it reads rows. That is the usual path for the log's last page, whose newest receipts are not applied yet.
+It is also the path of a payout that was held for days, whose claim is forgotten. The first scan then remembers that claim for the other two. A scan that must prove an absence never asks for fingerprints alone, because its last page may not come from the cache.
+
+## Overlapping the requests
+
+| Change | Receipts a second, with 200 ms a request |
+|---|---|
+| Before | 16,000 to 18,000 |
+| The next page is requested while the last one's probe runs | FIRST_RATE |
+| Pages that an earlier scan has read are requested 8 at once | AGAIN_RATE |
+
+A page's offsets come from the page before it. So it counts only after that one has passed its proof, and has ended where it was predicted to. Otherwise all later fetches are discarded.
+
+**The first read cannot keep up with 120,000 a second.** Its roofline is one page of 10,000 in each round trip, or 50,000 a second, because only a page names the next cursor. That is the target's mean rate.
+Starting further readers with `after=` at the IDs of recent replies was rejected by reasoning: an adapter need not support it, the scanning gateway may not have those replies, and such a page has no cursor to store.
+A lagging read delays returns and the end of an outage's hold, and no other payout.
+
+## Three reads, not two
+
+The checks need two reads: a prompt one, and one a lag bound later. The third arises because the scan from the stable cursor goes on to the log's end.
+
+| Option | Why not, by reasoning |
+|---|---|
+| End that scan where the stable cursor stops | Only a scan to the end corrects the offsets and the numbers of keyless entries after a late receipt. It is also the proof of absence that a resend and an outage's hold wait for. |
+| Run it in every third lag bound | A late return would be found in four bounds instead of two. |
+| Skip the decoding of a page whose bytes are unchanged | It needs the adapter's raw bytes, and a record of each shard's consumed pages at the gateway. It would save two decodings, and is the next step if a scanning gateway runs short of CPU time. |
+
+## Tests
+
+`ScanFingerprintTest` changes one field of an entry between the reply and the scan, with the lookups turned off. `ReceiptReadTest` has a failed proof and a wrong prediction.
+The first test of a failed proof could not fail: with 200 ms a page, the next page's probe fell into the failure's backoff. It now uses 1 s.
