@@ -111,7 +111,8 @@ final class ModelNode implements StateView, ReadHost {
             appliedEpochs.add(entry.epoch());
             if (entry.claim() != null) {
                 claims.put(entry.claim().getIdempotencyKey(), entry.claim().getAccountId());
-                reads.onClaimAdded(entry.claim().getIdempotencyKey(), appliedEpochs.size());
+                reads.onClaimAdded(
+                        entry.claim().getIdempotencyKey(), entry.claim().getAccountId(), appliedEpochs.size());
             } else if (entry.payout() != null) {
                 applyPayout(entry.payout());
             }

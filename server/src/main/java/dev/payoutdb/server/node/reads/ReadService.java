@@ -67,7 +67,7 @@ public final class ReadService implements StateListener {
     }
 
     @Override
-    public void onClaimAdded(String idempotencyKey, long position) {
+    public void onClaimAdded(String idempotencyKey, String accountId, long position) {
         changes.recordClaim(idempotencyKey, position);
     }
 

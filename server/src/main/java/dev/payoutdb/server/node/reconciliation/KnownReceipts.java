@@ -45,11 +45,8 @@ final class KnownReceipts implements StateListener {
     }
 
     @Override
-    public void onClaimAdded(String idempotencyKey, long position) {
-        String accountId = context.getState().findClaim(idempotencyKey);
-        if (accountId != null) {
-            addClaim(idempotencyKey, accountId);
-        }
+    public void onClaimAdded(String idempotencyKey, String accountId, long position) {
+        addClaim(idempotencyKey, accountId);
     }
 
     /** Remembers a claim of the applied state. */

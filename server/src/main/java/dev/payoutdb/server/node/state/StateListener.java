@@ -7,7 +7,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 /** Observes changes of the applied state. Within an epoch, every change of a visible field is reported. */
 public interface StateListener {
     /** The record at {@code position} added a claim. */
-    default void onClaimAdded(String idempotencyKey, long position) {}
+    default void onClaimAdded(String idempotencyKey, String accountId, long position) {}
 
     /** The record at {@code position} created or changed {@code payout}, and with it its account. {@code payout} is a live row, and must not be kept. */
     default void onPayoutChanged(StoredPayoutOrBuilder payout, long position) {}

@@ -315,7 +315,7 @@ public final class PayoutAppender implements StateListener {
     }
 
     @Override
-    public void onClaimAdded(String idempotencyKey, long position) {
+    public void onClaimAdded(String idempotencyKey, String accountId, long position) {
         unappliedClaims.remove(idempotencyKey);
     }
 

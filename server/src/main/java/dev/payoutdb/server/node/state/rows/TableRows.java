@@ -266,7 +266,7 @@ public final class TableRows implements ShardRows {
     public void insertClaim(String idempotencyKey, String accountId, RecordStamp stamp) {
         state.tables.claims.addPacked(idempotencyKey, accountId);
         for (StateListener listener : state.getListeners()) {
-            listener.onClaimAdded(idempotencyKey, stamp.position());
+            listener.onClaimAdded(idempotencyKey, accountId, stamp.position());
         }
     }
 
