@@ -42,8 +42,8 @@ It is also the path of a payout that was held for days, whose claim is forgotten
 | Change | Receipts a second, with 200 ms a request |
 |---|---|
 | Before | 16,000 to 18,000 |
-| The next page is requested while the last one's probe runs | FIRST_RATE |
-| Pages that an earlier scan has read are requested 8 at once | AGAIN_RATE |
+| The next page is requested while the last one's probe runs | 22,000 to 38,000 |
+| Pages that an earlier scan has read are requested 8 at once | Over 125,000 in virtual time (`ReceiptReadTest` has pages of 100, and reads at least 12.5 a second) |
 
 A page's offsets come from the page before it. So it counts only after that one has passed its proof, and has ended where it was predicted to. Otherwise all later fetches are discarded.
 
