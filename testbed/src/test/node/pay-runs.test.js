@@ -229,6 +229,30 @@ test('does not call a payout unsent while the bank holds its request', async () 
   });
 });
 
+test('the payday shows a held run and one that owes a wage', async () => {
+  const payout = {
+    idempotency_key: 'next-week-0',
+    account_id: 'worker-of-next-week',
+    amount_minor: AMOUNT_MINOR,
+    currency: 'USD',
+    pay_run_id: 'next-week',
+    release_at: new Date(Date.now() + 7 * 86_400_000).toISOString(),
+    destination: { routing_number: '011000015', account_number: `${nextAccountNumber++}`, holder_name: 'Zoë Example' },
+  };
+  await send('/v1/payout-batches', { payouts: [payout] });
+  await submitRows('settled-today', 'paid', 1);
+  await runWithBankSetting('decline_probability', () => submitRows('declined-today', 'declined', 1));
+
+  await openPage('payday');
+
+  await getRow('next-week').getByText('scheduled').waitFor();
+  await getRow('declined-today').waitFor();
+  assert.equal(await getRow('settled-today').count(), 0);
+  await saveScreenshot('payday');
+  await getRow('next-week').getByRole('link').click();
+  await page.getByText('The run is scheduled').waitFor();
+});
+
 test('says that a switchover pins the primary', async () => {
   await openPage('');
   await getButton('Switch over').first().click();

@@ -27,6 +27,8 @@ const ACTIONS_BY_CODE = {
   uncertain_payouts: () => createLink('#/uncertain', 'Review'),
   unpaid_payouts: () => createLink('#/owed', 'Review'),
   rejected_payouts: () => createLink('#/rejected', 'Review'),
+  pay_runs_overdue: () => createLink('#/payday', 'Review'),
+  releases_delayed: () => createLink('#/payday', 'Review'),
   salvaged_payouts: () => createIncidentLink(({ ledgers }) => countMissingSalvage(ledgers) > 0),
   receipt_conflict: () => createLink('#/receipts', 'Review'),
   unexplained_receipts: () => createLink('#/receipts', 'Review'),

@@ -16,6 +16,7 @@ import {
 import { parseLocation } from './location.js';
 import { mountOverviewPage } from './overview-page.js';
 import { mountPayRunPage } from './pay-run-page.js';
+import { mountPaydayPage } from './payday-page.js';
 import { mountReceiptPage } from './receipt-page.js';
 import { isOutOfDate, startPolling, store } from './store.js';
 
@@ -42,6 +43,7 @@ const PAGES = [
   { path: 'owed', label: 'Owed', mount: mountOwedPage },
   { path: 'rejected', label: 'Rejected', mount: mountRejectedPage },
   { path: 'receipts', label: 'Receipts', mount: mountReceiptPage },
+  { path: 'payday', label: 'Payday', mount: mountPaydayPage },
   { path: 'pay-runs', label: 'Pay runs', mount: mountPayRunPage },
   { path: 'search', label: 'Search', mount: mountSearchPage },
   { path: 'cluster', label: 'Cluster', mount: mountClusterPage },

@@ -14,7 +14,7 @@ import { createOperatorButton } from './dialog.js';
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
 import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
-import { formatCount, formatLabel, formatNoun, formatWageTotals } from './format.js';
+import { formatCount, formatDateTime, formatLabel, formatNoun, formatWageTotals } from './format.js';
 import { countPayouts, filterTotals, STATES } from './incident-model.js';
 import { createCancellationResult, getCancellationTitle, getPayRunPath, openCancelDialog } from './pay-run-cancellation.js';
 import { createPayRunTable, showPayRuns } from './pay-run-list.js';
@@ -29,6 +29,14 @@ function* listNotices(run) {
       tone: cancelled ? 'info' : 'danger',
       title,
       text: [`${cancellation.actor}: `, createUserText(cancellation.reason)],
+    };
+  }
+  if (['awaiting_approval', 'scheduled'].includes(run.hold?.state)) {
+    const { state, release_at } = run.hold;
+    yield {
+      tone: state === 'scheduled' ? 'info' : 'warning',
+      title: state === 'scheduled' ? 'The run is scheduled' : 'The run awaits an approval: see payoutdb pay-run review',
+      text: release_at && `Its release time is ${formatDateTime(release_at)}.`,
     };
   }
   if (run.corrects?.length > 0) {

@@ -97,6 +97,20 @@ class PayDateTest extends HoldScenario {
                 rows.stream().map(row -> row.request().getIdempotencyKey()).toList());
     }
 
+    /** A new primary offers the writes that waited for it to its first batch, before it has applied them. */
+    @SeededTest
+    void holdsARowThatWaitedForAFailover(long seed) {
+        startPayroll(seed);
+        List<PayoutSubmission> rows = createRows("friday", createSchedule(DAY_MS), createWages("w", 20));
+        runClient(createClient(rows).killAfterRows(0));
+        cluster.getPrimary(OTHER_SHARD).crashSilently();
+
+        payRows(rows);
+
+        cluster.runFor(3_000);
+        assertThat(bank.getReceipts()).isEmpty();
+    }
+
     @SeededTest
     void sendsARunThatFellDueDuringAnOutageOfItsHomeShard(long seed) {
         startPayroll(seed);

@@ -60,6 +60,10 @@ public final class HoldFollower implements StateListener {
 
     public void start() {
         context.listen(scope, this);
+        scope.schedule(POLL_INTERVAL_MS, this::startPollers);
+    }
+
+    private void startPollers() {
         for (List<IndexEntry> next = state.tables.holds.scan(0, 1); !next.isEmpty(); ) {
             int homeShard = HoldIds.getHomeShard(next.getFirst().position());
             getPoller(homeShard);

@@ -8,7 +8,6 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.protocol.Scope;
@@ -74,11 +73,11 @@ final class HoldReleaser {
         if (queue.isEmpty() || unappliedRecordCount >= MAX_UNAPPLIED_RECORDS) {
             return;
         }
-        // An amended payout can be stopped only while the shard permits cancellations.
+        // An open ledger could block the cancellation of an amended payout by the time the record is applied.
         if (isDraining.getAsBoolean()
                 || commitLog.isOverloaded()
                 || !commitLog.acceptsBatches()
-                || !state.permits(ShardOperation.CANCEL)) {
+                || !state.getLedgers().areAllSignedOff()) {
             timer.schedule(RETRY_MS, this::appendRecord);
             return;
         }

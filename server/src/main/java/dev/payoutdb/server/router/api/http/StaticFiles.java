@@ -52,6 +52,7 @@ public final class StaticFiles {
             "pay-run-cancellation.js",
             "pay-run-list.js",
             "pay-run-page.js",
+            "payday-page.js",
             "payout-actions.js",
             "payout-dialogs.js",
             "payout-table.js",
