@@ -144,6 +144,8 @@ class PayDateTest extends HoldScenario {
     void sendsARowThatIsSubmittedAfterTheRelease(long seed) {
         startPayroll(seed);
         List<PayoutSubmission> rows = createRows("friday", createSchedule(2_000), List.of(BOB, CYD));
+        // Another open hold keeps the shard's cursor in the stream of hints, so that no scan finds the late row.
+        payRows(createRows("later", createSchedule(DAY_MS), createWages("w", 10)));
         runClient(createClient(rows).killAfterRows(1));
         awaitReceipts(List.of(BOB.deriveKey("friday")));
 
