@@ -73,7 +73,7 @@ class EncodedPayoutTest {
                 StoredPayout payout = createOrdinary(createRequest())
                         .setStateValue(stateNumber)
                         .setReceiptId(flags % 2 == 0 ? "" : "receipt")
-                        .setBatchPosition(flags / 2 * 77L)
+                        .setBatchPosition(flags < 2 ? 0 : 77L)
                         .build();
 
                 StoredPayout details = EncodedPayout.encode(payout).getDetails();
