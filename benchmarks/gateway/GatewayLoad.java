@@ -19,6 +19,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
@@ -73,7 +74,7 @@ public final class GatewayLoad {
 
     /**
      * The arguments are the bank's URL, the store's directory, payouts a second, seconds, and whether to scan the log. The property
-     * {@code scan_seconds} adds a time without payouts, in which the whole log is read again and again.
+     * {@code scan_seconds} adds a time without payouts, in which the whole log is read again and again, and {@code max_in_flight_payouts} replaces that setting.
      */
     public static void main(String[] arguments) throws Exception {
         new GatewayLoad()
@@ -94,7 +95,10 @@ public final class GatewayLoad {
             nodes.add(new ProcessSpec("node-" + shard, ProcessKind.NODE, "east", shard, ""));
             primaries.add(new Primary(shard));
         }
-        Topology topology = new Topology("load", Collections.nCopies(SHARD_COUNT, "group"), nodes, false, Map.of());
+        Long maxInFlightPayouts = Long.getLong("max_in_flight_payouts");
+        Map<Setting, Long> settings =
+                maxInFlightPayouts == null ? Map.of() : Map.of(Setting.MAX_IN_FLIGHT_PAYOUTS, maxInFlightPayouts);
+        Topology topology = new Topology("load", Collections.nCopies(SHARD_COUNT, "group"), nodes, false, settings);
         Network network = new Network() {
             @Override
             public void send(String peer, Envelope envelope) {
@@ -139,20 +143,21 @@ public final class GatewayLoad {
             long sentCount = sample[0] - previous[0];
             long scannedCount = sample[1] - previous[1];
             System.out.printf(
-                    "seconds=%d sent_per_s=%d scanned_per_s=%d pages=%d backlog=%d abandoned=%d cpu_us_per_%s=%.2f%n",
+                    "seconds=%d sent_per_s=%d scanned_per_s=%d pages=%d backlog=%d abandoned=%d request_ms=%d cpu_us_per_%s=%.2f%n",
                     elapsedSeconds,
                     sentCount / 5,
                     scannedCount / 5,
                     sample[4] - previous[4],
                     sample[3],
                     abandonedCount,
+                    (sample[5] - previous[5]) / Math.max(1, sample[6] - previous[6]),
                     isStopped ? "receipt" : "payout",
                     (sample[2] - previous[2]) / 1e3 / Math.max(1, isStopped ? scannedCount : sentCount));
             previous = sample;
         }
     }
 
-    /** Returns the receipts, the slowest scan's offset, the gateway's CPU time, the backlog and the fetched pages. */
+    /** Returns the receipts, the slowest scan's offset, the gateway's CPU time, the backlog, the fetched pages, and the requests' time and count. */
     private long[] takeSample(SimpleMeterRegistry metrics) throws Exception {
         return primaryThread
                 .submit(() -> new long[] {
@@ -170,7 +175,9 @@ public final class GatewayLoad {
                     primaries.stream()
                             .mapToLong(primary -> primary.createdCount - primary.batchedCount)
                             .sum(),
-                    (long) metrics.counter("payoutdb.gateway.scan.pages").count()
+                    (long) metrics.counter("payoutdb.gateway.scan.pages").count(),
+                    (long) metrics.timer("payoutdb.gateway.request.duration").totalTime(TimeUnit.MILLISECONDS),
+                    metrics.timer("payoutdb.gateway.request.duration").count()
                 })
                 .get();
     }
