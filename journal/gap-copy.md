@@ -71,18 +71,20 @@ The window's own gain was not timed. The seal's tail replaced a read of 109 ms i
 
 ## The fixed steps
 
-A trace of a crash in the simulation, where CPU time is free. Its coordinators' leader was in west.
+A trace of a crash in the simulation, where CPU time is free.
 
 | ms after the death | Step |
 |---|---|
 | 49 | Two witnesses have reported the exit. The candidate asks for the epoch, the gap and the digests at once. |
-| 128 | Sealed, with the tail. The epoch start and the fence leave together. |
-| 189 | The epoch start is committed, and the fence's reports and a pull are there. One commit has the held writes, the result, the sign-off and a batch. |
-| about 313 | After that commit, the handover and two grants, the batch reaches the bank. This row is computed. |
+| 138 | Sealed, with the tail. The epoch start and the fence leave together. |
+| 200 | The epoch start is committed, and the fence's reports and a pull are there. One commit has the held writes, the result, the sign-off and a batch. |
+| 261 | That commit is applied, and the batch is handed over. |
+| 317 | After two grants, the batch reaches the bank. |
 
-Everything up to 189 ms overlaps the gap's application. Nothing after it can: a batch is chosen from the applied state, and is sent only once it is committed. On real processes the last step takes 210 to 300 ms
-instead of 124, also with an almost empty gap.
+Everything up to 200 ms overlaps the gap's application. Nothing after it can: a batch is chosen from the applied state, and is sent only once it is committed. On real processes the last two steps take 210 to 300 ms
+instead of about 120, also with an almost empty gap. The cause was not found: the shared machine's wall times were too noisy, and the gateway's profile showed almost no CPU time then.
 
+- **Wrong guess: new payouts miss the first batch.** One trace showed that, at a cost of 130 ms. Its seed had `delegated_claims_enabled` off, and by default they do not.
 - **Rejected: applying the tail before the epoch start is committed.** Two witnesses may have a record that a later candidate still discards.
 - **Not built: starting the copy at the first witness's report of the exit.** It would gain 13 ms, by calculation.
 
@@ -92,5 +94,6 @@ instead of 124, also with an almost empty gap.
   that, because it checks less. What it no longer notices is a change of the gateway's own rows, which the store's checksums cover. A receipt that the bank altered still differs.
 - **The followers' hold** ended 2 s after the seal. Followers learn of the new primary only when it is active, so after a longer application they fetched the gap just before the first batch. The hold now restarts
   at the activation, and they get most of the gap [from a witness](second-replication-path.md).
+- **Not the pending index.** Its scan already skips the ranges of a drained backlog. The reads of the bank's log begin 5 s after the activation.
 - **Three limits** lay just above a million payouts. The totals now cover 8 million positions, the gateways' receipts 5 million, and the digests 250,000 batches. A batch's digest takes about 110 bytes of a node's heap, by estimate, so that limit
   was not raised further. Beyond any of them a recovery is slower, and still linear.
