@@ -12,7 +12,9 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.server.protocol.ReceiptDigest;
+import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.storage.kv.KeyValueStore;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,27 +75,33 @@ class AlteredReceiptTest extends Scenario {
         awaitReceipts(List.of(newKey));
     }
 
-    /** Rewrites the gateway's receipts without bodies, and their digests, as if the bank had returned the altered receipt. */
+    /** Rewrites the gateway's receipts and their digests, as if the bank had returned the altered receipt. */
     private void alterStoredReceipt(String key, Alteration alteration) {
         KeyValueStore store = getMachine("gateway-central").getStore();
-        for (KeyValueStore.Row row : store.scan(new byte[] {'S'}, new byte[] {'T'}, 100)) {
+        List<String> storedKeys = new ArrayList<>();
+        for (KeyValueStore.Row row : store.scan(new byte[] {'R'}, new byte[] {'S'}, 100)) {
+            List<Receipt> receipts = ReceiptPages.readReceipts(Protos.parse(ReceiptPage.parser(), row.value()));
             ReceiptPage.Builder page = ReceiptPage.newBuilder();
-            for (Receipt receipt :
-                    Protos.parse(ReceiptPage.parser(), row.value()).getReceiptsList()) {
+            for (Receipt receipt : receipts) {
+                storedKeys.add(receipt.getIdempotencyKey());
                 page.addAllReceipts(
                         receipt.getIdempotencyKey().equals(key) ? alterReceipt(receipt, alteration) : List.of(receipt));
             }
             byte[] digestKey = row.key().clone();
             digestKey[0] = 'D';
-            assertThat(store.get(digestKey)).isEqualTo(encodeDigest(Protos.parse(ReceiptPage.parser(), row.value())));
+            assertThat(store.get(digestKey)).isEqualTo(encodeDigest(receipts));
+            ReceiptPage compressed = ReceiptPage.newBuilder()
+                    .setCompressedPages(ReceiptPages.compress(page.build().toByteArray()))
+                    .build();
             store.write(List.of(
-                    new KeyValueStore.Mutation(row.key(), page.build().toByteArray()),
-                    new KeyValueStore.Mutation(digestKey, encodeDigest(page.build()))));
+                    new KeyValueStore.Mutation(row.key(), compressed.toByteArray()),
+                    new KeyValueStore.Mutation(digestKey, encodeDigest(page.getReceiptsList()))));
         }
+        assertThat(storedKeys).contains(key);
     }
 
-    private static byte[] encodeDigest(ReceiptPage page) {
-        return Longs.toByteArray(ReceiptDigest.computeOfReceipts(page.getReceiptsList()));
+    private static byte[] encodeDigest(List<Receipt> receipts) {
+        return Longs.toByteArray(ReceiptDigest.computeOfReceipts(receipts));
     }
 
     private List<Receipt> alterReceipt(Receipt receipt, Alteration alteration) {
