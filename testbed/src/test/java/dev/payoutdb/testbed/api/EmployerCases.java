@@ -384,8 +384,10 @@ abstract class EmployerCases {
             }
         }
 
+        String range = "pay_time_since=%s&pay_time_before=%s"
+                .formatted(since, Instant.now().plusMillis(1));
         for (int limit : List.of(1, 4, 100)) {
-            List<JsonNode> runs = api.auditor.listAll("/v1/pay-runs?pay_time_since=" + since + "&limit=" + limit);
+            List<JsonNode> runs = api.auditor.listAll("/v1/pay-runs?" + range + "&limit=" + limit);
             assertThat(runs).map(run -> run.get("pay_run_id").asText()).isEqualTo(expectedIds);
             assertThat(runs)
                     .allSatisfy(run -> assertThat(run.get("totals").findValues("count").stream()
