@@ -64,3 +64,18 @@ Reading the existing code against the design showed four ways to get money out, 
 
 Strata has the Federal Reserve's calendar, and knows that a holiday on a Saturday closes no Friday. Its source shows one exception: it moves Juneteenth to the Friday, so it closes 18 June 2027, when the Federal Reserve is open. That errs
 toward a refusal, and the manual names it. Its first use reads a file and loads many classes, so the home shard resolves a date on another thread. I had taken its IDs for the names of its constants, but two are `Sat/Sun` and `NoHolidays`.
+
+## A false alarm of the audit
+
+The simulation reported an amended payout as sent. The amendment's file had overtaken its original's file during a failover, so it amended nothing, and its client was refused. The audit had inferred
+the amendment from the two files' common hold. It now also requires that the original came first, or that the amendment's payout was stored. The refused row stays in the run's review and totals, which therefore overstate what is paid.
+
+## Measurements
+
+`bench payday` ran one shard and all its other processes on 4 cores of a machine whose load average was about 100, so these rates are lower bounds.
+
+| Load | Result |
+|---|---|
+| 100,000 payouts in 1,664 runs, and the primary killed during the release, with a failure timeout of 3 s | First receipt after 1.3 s, half after 9.3 s, the last after 24.2 s: 4,129 a second. The gap had 12,832 records. Everyone was paid once, and nobody early. |
+
+The target of 10,000 a second for each shard is not shown, nor is the time of a failover with millions of held payouts.

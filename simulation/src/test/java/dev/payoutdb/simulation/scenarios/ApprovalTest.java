@@ -203,6 +203,22 @@ class ApprovalTest extends HoldScenario {
     }
 
     @Test
+    void refusesAnAmendmentThatOvertakesItsOriginal() {
+        startEmployer(1);
+        payRows(createEmployerRows(RUN, EVE, createWage("gus", 200_000, "5550204")));
+        PayFileClient.Outcome early = runClient(createClient(createAmendment(DAN, "-v2")));
+        payRows(createEmployerRows(RUN, DAN));
+        PayFileClient.Outcome repeated = runClient(createClient(createAmendment(DAN, "-v2")));
+
+        approveRun(RUN);
+
+        assertThat(List.of(early, repeated))
+                .allSatisfy(outcome -> assertThat(outcome.countCommittedRows()).isZero());
+        assertPaymentCount(1, DAN);
+        assertThat(bank.findReceipt(RUN + ":dan")).isNotNull();
+    }
+
+    @Test
     void refusesAnAmendmentAfterTheRelease() {
         startEmployer(1);
         payRows(createEmployerRows(RUN, DAN, EVE));
