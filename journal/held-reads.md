@@ -34,12 +34,17 @@ move on. The run now continues past its 12,000 steps until it has those 50. Its 
 
 ## Result
 
-`bench failover --shards 1 --gap 3000 --warm-up 10 --reads-per-shard 500`, one run each, on a machine at a load average of 90, before the last change:
+`bench failover --shards 1 --gap 3000 --warm-up 10 --reads-per-shard 500`, one run each, on a shared machine at a load average of 90:
 
-| Death | Paying again | Failed reads | Slowest read |
-|---|---|---|---|
-| Crash | 1.25 s | 0 | 3.0 s |
-| Silent | 2.45 s | 0 | 3.5 s |
+| Death | Open reads go to the new primary | Paying again | Failed reads | Slowest read |
+|---|---|---|---|---|
+| Crash | No | 1.25 s | 0 | 3.0 s |
+| Silent | No | 2.45 s | 0 | 3.5 s |
+| Crash | Yes | 2.38 s | 0 | 3.0 s |
+| Silent | Yes | 3.01 s | 0 | 3.2 s |
 
-The p99 of the reads was within 0.2 s of paying again. Two earlier runs with 1,500 reads a second refused most reads as `overloaded`, before the death too:
+The failovers' own times are noise here. The slowest read ended 1.0 to 1.75 s after paying again, and now 0.1 to 0.6 s. On the idle machine, the crash with a gap of 50,000 refused no read.
+One with 500,000 took over 6 s, which exceeds the limit, and still refused about 2,000.
+
+Two earlier runs with 1,500 reads a second refused most reads as `overloaded`, before the death too:
 their routers were starved, and had not finished their warm-up.

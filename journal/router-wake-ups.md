@@ -38,6 +38,14 @@ At 9,000 batched payouts a second, with flat rows and the old store, the loop's 
 
 I had planned to compute the two hashes and the evidence in the router. But all of `appendPayout` is 1.5% of the loop, and the primary would have to trust a hash that it has not checked. That was not built.
 
+With the row files, the loop's largest parts are applying records (28%), sockets and TLS (12%), checking and appending writes (12%), and serving followers (10%, most of it compression). On a machine of its own, whose host was busy in
+other runs, one shard acknowledged 26,245 payouts a second when offered 40,000. It refused the rest as `overloaded`, and no follower was promoted. The loop was 81% busy. That is one run, and short of 1.8 times release 0.6.1.
+
+## What remains
+
+On that machine the routers took 26 µs for a batched payout, 75 for a single one, 45 for a single read and 8 for a looked-up key. The windows were 10 s, so these include much JIT compilation, and they are
+not comparable with the baseline's. They show no gain for writes or single reads.
+
 ## Not built
 
 - **One commit for a claim and its payout, when both are on one shard.** It would halve the messages of the comparison, which has one shard, and save 2.5% of them with 40.
