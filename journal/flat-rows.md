@@ -32,7 +32,7 @@ test compares every accessor and the bytes with Protobuf's.
 |---|---|---|---|
 | `PayoutRow`; records read in place; index pages kept in UTF-8 | `bench state`, loop CPU of a gap, µs a payout | 7.6 | 5.4 |
 | Rows encoded into one reused buffer; hashing 8 bytes at a time; neighbors share their currency, run and credential | Rules alone, µs; bytes allocated | 3.9 to 4.2; 4,480 | 3.4 to 3.8; 2,930 |
-| Other threads parse a backlog, and read and decode its accounts | Share of the loop that they take over | | 37%, of which the earlier read-ahead's bookkeeping was 13% of the loop. Not timed alone. |
+| Other threads parse a backlog, and read and decode its accounts | Not timed alone. That work was 38% of the rules' profile, and the earlier read-ahead's bookkeeping 13% of the loop's. | | |
 | Pay runs encode themselves, and are packed when they finish; no sorting for a hashed store | Rules alone with runs of 2 payouts on the shard, loop and writer, µs. Not at the same time. | 7.3 and 2.7 | 4.8 and 0.8 |
 | A young generation of 192 MiB and row generations of 48 MiB, instead of 72 and 16 | A cold JVM applies 500,000 payouts whose receipts follow 8,000 payouts later: loop CPU; pauses; process CPU, s. One run each. | 5.3; 4.8; 19.4 | 3.2; 1.4; 12.2 |
 | Row generations of 96 MiB in a failover | The same | 3.2; 1.4; 12.2 | 3.0; 1.1; 10.9 |
@@ -49,6 +49,8 @@ and the loop then reads the account itself. That concerns a few slices in each g
   generations of 16 MiB, about half of them were open at a generation's end, and so were written, read again and written again. The first two steps took the rules to 3.5 µs, and the real standby's loop still took 10.
 - **Messages that another core has built cost more in cache misses than they save.** That was measured for whole parsed chunks of release 0.4.0. The rows are now a third of that size, and carry their accounts.
 - **Allocation is the main cost.** A third fewer bytes gained about a tenth.
+- **The index of pending payouts and a second lookup of each closed batch's members matter.** They had 5% and 2% of the profile. Sorted arrays for the first, and skipping answered members, gave 2.72 and 3.05 s
+  against 2.97 and 2.98 s at the same times. The cache misses probably moved to the next access. Neither change was kept.
 
 The change filter of a lagging follower removed two hashes for each applied payout, which was 3% of the loop. An applied hash is harmless, so it now removes them only when it needs the space.
 
