@@ -36,11 +36,13 @@ test compares every accessor and the bytes with Protobuf's.
 | Pay runs encode themselves, and are packed when they finish; no sorting for a hashed store | Rules alone with runs of 2 payouts on the shard, loop and writer, µs. Not at the same time. | 7.3 and 2.7 | 4.8 and 0.8 |
 | A young generation of 192 MiB and row generations of 48 MiB, instead of 72 and 16 | A cold JVM applies 500,000 payouts whose receipts follow 8,000 payouts later: loop CPU; pauses; process CPU, s. One run each. | 5.3; 4.8; 19.4 | 3.2; 1.4; 12.2 |
 | Row generations of 96 MiB in a failover | The same | 3.2; 1.4; 12.2 | 3.0; 1.1; 10.9 |
+| Other threads also decode the stored payouts that batches name, and the pay runs | The same with receipts 125,000 payouts later; with 8,000, loop CPU | 6.5; 2.5; 23.3. 2.43 | 5.5; 3.4; 25.9. 2.49 |
 
-The last two rows cost memory: the heap is 512 MiB instead of 256, so a node misses the goal of 512 MiB in all, and keeps the limit of 1 GiB.
+The larger generations cost memory: the heap is 512 MiB instead of 256, so a node misses the goal of 512 MiB in all, and keeps the limit of 1 GiB.
 
-An account that another thread has read is current unless a generation in memory has it, or a generation has left memory since the read began. The table counts those departures,
-and the loop then reads the account itself. That concerns a few slices in each generation, and needs no table of loads.
+A row that another thread has read is current unless a generation that was unwritten at that time has its key. Those generations stay in memory, and a lookup tries them first. Only if
+one has left memory does the loop read the row itself. So the loop does no bookkeeping for a prefetched row. The first version dropped a generation as soon as it was written, which
+invalidated every running prefetch.
 
 ## Wrong guesses
 
@@ -56,5 +58,5 @@ The change filter of a lagging follower removed two hashes for each applied payo
 
 ## What is left
 
-Hash lookups of rows that have left the cache are 10% of the loop, encoding and packing 13%, and the index of pending payouts 5%. Rows in arrays, which a batch names by their index,
+A payout that outlives its generation costs twice as much, because it is encoded, written and decoded once more. That is every payout of a long backlog. Hash lookups of rows that have left the cache are 10% of the loop, encoding and packing 13%, and the index of pending payouts 5%. Rows in arrays, which a batch names by their index,
 would remove most of the first and the last. The loop could also leave the encoding to the writer, if finished rows were cheap for the collector.

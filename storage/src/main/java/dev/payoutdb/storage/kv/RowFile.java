@@ -86,6 +86,7 @@ final class RowFile {
     }
 
     /** Returns the owner of memory that is freed when the file is closed. */
+    @SuppressWarnings("MustBeClosedChecker") // Closing the file closes it.
     synchronized Arena getArena() {
         if (arena == null) {
             arena = Arena.ofShared();

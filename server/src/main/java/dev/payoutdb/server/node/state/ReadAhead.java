@@ -1,7 +1,6 @@
 package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.runtime.EventLoop;
-import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.store.RowTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,19 +39,6 @@ public final class ReadAhead {
         ReadAhead rows = new ReadAhead();
         rows.start(loop, state.tables.accounts, accountIds, _ -> {});
         return rows::release;
-    }
-
-    /** Reads the payouts of {@code payoutKeys} and their accounts. */
-    public void readForUpdate(EventLoop loop, StateTables tables, List<String> payoutKeys, Runnable onLoaded) {
-        start(loop, tables.payouts, payoutKeys, payouts -> {
-            if (released) {
-                return;
-            }
-            List<String> accountIds = new ArrayList<>();
-            payouts.forEach(payout ->
-                    accountIds.add(PayoutRow.decodeRow(payout).getEvidence().getAccountId()));
-            start(loop, tables.accounts, accountIds, _ -> onLoaded.run());
-        });
     }
 
     /** Reads the claims of {@code claimKeys} and the payouts of {@code payoutKeys}. */

@@ -258,12 +258,7 @@ public final class ShardState implements StateView {
      * memberships, the version and the actions that {@link #findPayout} computes.
      */
     public @Nullable PayoutRow findPayoutView(String idempotencyKey) {
-        PayoutRow dirty = tables.payouts.findDirty(idempotencyKey);
-        if (dirty != null) {
-            return dirty;
-        }
-        byte[] encoded = tables.payouts.findClean(idempotencyKey);
-        return encoded == null ? null : PayoutRow.decodeRow(encoded);
+        return tables.payouts.findView(idempotencyKey);
     }
 
     /** As {@link #findPayoutView}, for a payout that an index or a record names. */

@@ -5,12 +5,10 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.transitions.ParsedChunk;
 import dev.payoutdb.server.node.state.transitions.RecordApplier;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -39,8 +37,12 @@ final class ApplyPipeline {
 
     private static final class Slice {
         final Deque<ParsedChunk> chunks = new ArrayDeque<>();
-        final ReadAhead rows = new ReadAhead();
+        final SliceRows rows;
         boolean isReady;
+
+        Slice(ShardState state) {
+            rows = new SliceRows(state.tables);
+        }
     }
 
     private final EventLoop loop;
@@ -76,7 +78,7 @@ final class ApplyPipeline {
     /** Applies the next slice, or a part of it. The source must have unapplied chunks, and {@link #isWaiting} be false. */
     void applySlice() {
         if (slices.isEmpty()) {
-            Slice first = new Slice();
+            Slice first = new Slice(state);
             readChunks().forEach(chunk -> first.chunks.add(reader.readChunk(chunk)));
             first.isReady = true;
             slices.add(first);
@@ -84,12 +86,12 @@ final class ApplyPipeline {
         prepareSlices();
         Slice slice = slices.getFirst();
         long payoutReadCount = state.tables.payouts.getStoreReadCount();
-        applyChunks(slice.chunks);
+        slice.rows.runWithRows(() -> applyChunks(slice.chunks));
         if (state.tables.payouts.getStoreReadCount() - payoutReadCount >= MIN_PAYOUT_READS) {
             payoutReadAheadSliceCount = PAYOUT_READ_AHEAD_SLICES;
         }
         if (slice.chunks.isEmpty()) {
-            slices.removeFirst().rows.release();
+            slices.removeFirst();
         }
     }
 
@@ -121,21 +123,18 @@ final class ApplyPipeline {
     }
 
     private Slice prepareSlice(List<LogChunk> chunks) {
-        Slice slice = new Slice();
-        List<String> payoutKeys = new ArrayList<>();
+        Slice slice = new Slice(state);
         boolean readsPayouts = payoutReadAheadSliceCount > 0;
         payoutReadAheadSliceCount = Math.max(0, payoutReadAheadSliceCount - 1);
-        ParsedChunk.Reader sliceReader = new ParsedChunk.Reader(state.tables.accounts.createPrefetcher());
         loop.executeBlocking(
                 () -> {
+                    ParsedChunk.Reader sliceReader = new ParsedChunk.Reader();
                     chunks.forEach(chunk -> slice.chunks.add(sliceReader.readChunk(chunk)));
-                    if (readsPayouts) {
-                        payoutKeys.addAll(RowKeys.listPayoutKeys(slice.chunks));
-                    }
+                    slice.rows.readRows(slice.chunks, readsPayouts);
                 },
                 () -> {
                     if (!closed) {
-                        slice.rows.readForUpdate(loop, state.tables, payoutKeys, () -> markReady(slice));
+                        markReady(slice);
                     }
                 });
         return slice;
@@ -149,7 +148,5 @@ final class ApplyPipeline {
     /** Drops the slices that are not applied. */
     void close() {
         closed = true;
-
-        slices.forEach(slice -> slice.rows.release());
     }
 }

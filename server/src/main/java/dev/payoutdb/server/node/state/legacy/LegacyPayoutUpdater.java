@@ -34,7 +34,7 @@ final class LegacyPayoutUpdater {
                 && !state.getLedgers().isOfFormatVersion1(payout.setCommitEpoch(stamp.epoch()))) {
             DetachedReplacements.findReplacementKey(state, evidence).ifPresent(payout::setReplacedBy);
         }
-        rows.insertPayout(PayoutRow.fromBuilder(payout), null, rules.usesRulesOfVersion4(), stamp);
+        rows.insertPayout(PayoutRow.fromBuilder(payout), rules.usesRulesOfVersion4(), stamp);
     }
 
     /** Applies {@code change} to fields that clients see. */

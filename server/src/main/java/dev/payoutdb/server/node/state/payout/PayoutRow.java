@@ -67,9 +67,7 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         row.body = body;
         row.state = PayoutLifecycle.QUEUED.getState();
         row.lifecycle = PayoutLifecycle.QUEUED;
-        // The thread that parses the record also derives these, which may spare the event loop the work.
-        row.keyBytes = StateLayout.encodeString(evidence.getIdempotencyKey());
-        row.summary = PayoutSummary.create(row, PayoutLifecycle.QUEUED);
+        row.deriveFields();
         return row;
     }
 
@@ -280,6 +278,12 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
             keyBytes = StateLayout.encodeString(getEvidence().getIdempotencyKey());
         }
         return keyBytes;
+    }
+
+    /** Derives now what a change will need, so that another thread can spare the event loop that work. */
+    public void deriveFields() {
+        keyBytes = getKeyBytes();
+        summary = getSummary();
     }
 
     public PayoutLifecycle getLifecycle() {

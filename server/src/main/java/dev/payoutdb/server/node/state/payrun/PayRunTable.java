@@ -112,6 +112,10 @@ public final class PayRunTable {
         return List.of(runs, pages, adoptions);
     }
 
+    public RowTable<?, ?>.Prefetch createPrefetch() {
+        return runs.createPrefetch();
+    }
+
     private PayRun openForUpdate(String payRunId) {
         PayRun run = runs.findForUpdate(payRunId);
         return run != null ? run : runs.add(payRunId, new PayRun(StoredPayRun.getDefaultInstance()));

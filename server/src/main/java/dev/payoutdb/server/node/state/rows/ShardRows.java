@@ -11,13 +11,10 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutSummary;
-import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import dev.payoutdb.server.node.state.store.RowTable;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a record may write. The rules read through {@link dev.payoutdb.server.node.state.ShardState} and write through this
@@ -46,11 +43,7 @@ public interface ShardRows {
     void insertClaim(String idempotencyKey, String accountId, RecordStamp stamp);
 
     /** With {@code linksReplacement}, its pay run also counts a replacement that the payout already has. */
-    void insertPayout(
-            PayoutRow payout,
-            RowTable.@Nullable Prefetched<Account> storedAccount,
-            boolean linksReplacement,
-            RecordStamp stamp);
+    void insertPayout(PayoutRow payout, boolean linksReplacement, RecordStamp stamp);
 
     /** Applies {@code change} to fields that clients see, which gives the payout and its account a new version. */
     void updatePayout(

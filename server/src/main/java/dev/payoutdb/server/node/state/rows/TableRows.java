@@ -30,14 +30,12 @@ import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.node.state.store.KeyIndex;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import dev.payoutdb.server.node.state.store.RowTable;
 import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.node.state.store.TotalSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Writes rows to the tables of a key-value store. */
 public final class TableRows implements ShardRows {
@@ -52,14 +50,11 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public void insertPayout(
-            PayoutRow payout,
-            RowTable.@Nullable Prefetched<Account> storedAccount,
-            boolean linksReplacement,
-            RecordStamp stamp) {
+    public void insertPayout(PayoutRow payout, boolean linksReplacement, RecordStamp stamp) {
+
         StateTables tables = state.tables;
         PayoutEvidence evidence = payout.getEvidence();
-        Account account = tables.accounts.findForUpdate(evidence.getAccountId(), storedAccount);
+        Account account = tables.accounts.findForUpdate(evidence.getAccountId());
         if (account == null) {
             account = tables.accounts.add(evidence.getAccountId(), new Account());
         }

@@ -61,10 +61,6 @@ public final class PackedRows {
         return address < 0 ? null : copyValue(address);
     }
 
-    boolean isEmpty() {
-        return entries.isEmpty();
-    }
-
     public boolean contains(byte[] key, int hash) {
         return findAddress(key, hash) >= 0;
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state.store;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.payoutdb.core.Protos;
@@ -47,18 +48,41 @@ public final class RowTable<M, I> implements WriteBackTable {
         }
     }
 
-    /** The store's row of a key, which is current unless a generation in memory has that key, or one has left memory since. */
-    public static final class Prefetched<M> {
-        private final long discardCount;
-        private final byte[] key;
-        private final int hash;
-        private final @Nullable M row;
+    /** Rows that another thread reads and decodes. Each is current unless a generation that was not written then has its key. */
+    public final class Prefetch {
+        private final long startWrittenCount = writtenCount;
 
-        private Prefetched(long discardCount, byte[] key, @Nullable M row) {
-            this.discardCount = discardCount;
-            this.key = key;
-            this.row = row;
-            hash = PackedRows.computeHash(key);
+        /** Has null for a key that the store lacks. */
+        private final Map<String, @Nullable M> rows = new HashMap<>();
+
+        /** Reads a row on any one thread, before {@link #runWith}. It returns null if there is none, or it was read before. */
+        @CanIgnoreReturnValue
+        public @Nullable M readRow(String key) {
+            if (rows.containsKey(key)) {
+                return null;
+            }
+            try {
+                M row = thawRow(decodeRow(store.get(encodeKey(key))));
+                rows.put(key, row);
+                return row;
+            } catch (DamagedStoreException _) {
+                // The event loop meets the damage if it needs that row.
+                return null;
+            }
+        }
+
+        /** Runs {@code task} on the event loop. Meanwhile {@link #findView} uses these rows instead of the store's. */
+        public void runWith(Runnable task) {
+            prefetch = this;
+            try {
+                task.run();
+            } finally {
+                prefetch = null;
+            }
+        }
+
+        private boolean hasCurrentRow(String key) {
+            return startWrittenCount >= frozenCount - 1 && rows.containsKey(key);
         }
     }
 
@@ -137,8 +161,11 @@ public final class RowTable<M, I> implements WriteBackTable {
     private long dirtyBytes;
     private long storeReadCount;
 
-    /** How many generations have left memory. */
-    private long discardCount;
+    private @Nullable Prefetch prefetch;
+
+    // How many generations were frozen, and how many of those the store is known to have.
+    private long frozenCount;
+    private long writtenCount;
 
     public RowTable(KeyValueStore store, char prefix, Codec<M, I> codec) {
         this.store = store;
@@ -166,7 +193,7 @@ public final class RowTable<M, I> implements WriteBackTable {
             return slot.row;
         }
         byte[] keyBytes = StateLayout.encodeString(key);
-        I row = findInGenerations(key, keyBytes, PackedRows.computeHash(keyBytes));
+        I row = findInGenerations(key, keyBytes);
         if (row != null) {
             return row;
         }
@@ -174,7 +201,8 @@ public final class RowTable<M, I> implements WriteBackTable {
         return decodeRow(store.get(prependPrefix(prefix, keyBytes)));
     }
 
-    private @Nullable I findInGenerations(String key, byte[] keyBytes, int hash) {
+    private @Nullable I findInGenerations(String key, byte[] keyBytes) {
+        int hash = PackedRows.computeHash(keyBytes);
         I row = decodeRow(packed.get(keyBytes, hash));
         if (row == null && !frozen.isEmpty()) {
             row = frozen.get(key);
@@ -182,37 +210,28 @@ public final class RowTable<M, I> implements WriteBackTable {
         return row != null ? row : decodeRow(frozenPacked.get(keyBytes, hash));
     }
 
-    /** Returns a function that reads a row from the store on any thread, or returns null if it meets damage. */
-    public Function<String, @Nullable Prefetched<M>> createPrefetcher() {
-        long startDiscardCount = discardCount;
-        return key -> {
-            byte[] keyBytes = StateLayout.encodeString(key);
-            try {
-                I row = decodeRow(store.get(prependPrefix(prefix, keyBytes)));
-                return new Prefetched<>(
-                        startDiscardCount,
-                        keyBytes,
-                        row == null ? null : codec.thawer().apply(row));
-            } catch (DamagedStoreException _) {
-                // The event loop meets the damage if it needs that row.
-                return null;
-            }
-        };
+    public Prefetch createPrefetch() {
+        return new Prefetch();
     }
 
-    /** As {@link #findForUpdate(String)}. It uses {@code prefetched} if the row cannot have changed since it was read. */
+    /** Returns the row of {@code key} in its mutable form. Only {@link #add} makes a change of it count. */
     @Nullable
-    public M findForUpdate(String key, @Nullable Prefetched<M> prefetched) {
-        if (prefetched == null || prefetched.discardCount != discardCount) {
-            return findForUpdate(key);
-        }
+    public M findView(String key) {
         M row = dirty.get(key);
-        if (row != null) {
-            return row;
+        return row != null ? row : findCleanView(key);
+    }
+
+    private @Nullable M findCleanView(String key) {
+        if (prefetch == null || !prefetch.hasCurrentRow(key)) {
+            return thawRow(findClean(key));
         }
-        I newer = findInGenerations(key, prefetched.key, prefetched.hash);
-        row = newer == null ? prefetched.row : codec.thawer().apply(newer);
-        return row == null ? null : add(key, row);
+        I newer = findInGenerations(key, StateLayout.encodeString(key));
+        storeReadCount += newer == null ? 1 : 0;
+        return newer == null ? prefetch.rows.get(key) : thawRow(newer);
+    }
+
+    private @Nullable M thawRow(@Nullable I row) {
+        return row == null ? null : codec.thawer().apply(row);
     }
 
     /** Returns how many lookups the store has answered, with or without a read-ahead. */
@@ -231,8 +250,8 @@ public final class RowTable<M, I> implements WriteBackTable {
         if (row != null) {
             return row;
         }
-        I clean = findClean(key);
-        return clean == null ? null : add(key, codec.thawer().apply(clean));
+        M clean = findCleanView(key);
+        return clean == null ? null : add(key, clean);
     }
 
     /** Adds a row that has no mutable form yet, and returns it. */
@@ -370,8 +389,9 @@ public final class RowTable<M, I> implements WriteBackTable {
         });
         PackedRows packedGeneration = packed;
         dirty = new HashMap<>();
-        dropFrozenGeneration();
+        writtenCount = frozenCount++;
         packed = frozenPacked;
+        packed.clear();
         frozen = generation;
         frozenPacked = packedGeneration;
         dirtyBytes = 0;
@@ -389,13 +409,10 @@ public final class RowTable<M, I> implements WriteBackTable {
                 row -> new Mutation(encodeKey(row.getKey()), codec.encoder().apply(row.getValue())));
     }
 
+    /** Keeps the rows until the next generation needs their pages, because a running prefetch may have read their older versions. */
     @Override
     public void dropFrozenGeneration() {
-        if (!frozen.isEmpty() || !frozenPacked.isEmpty()) {
-            discardCount++;
-            frozen = new HashMap<>();
-            frozenPacked.clear();
-        }
+        writtenCount = frozenCount;
     }
 
     private byte[] encodeKey(String key) {

@@ -8,14 +8,10 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.server.node.state.payout.PayoutRow;
-import dev.payoutdb.server.node.state.store.Account;
-import dev.payoutdb.server.node.state.store.RowTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A chunk's records, which are read in place on any thread, and are applied once. A claim builds no message, and a payout only its
@@ -26,8 +22,7 @@ public record ParsedChunk(LogChunk chunk, List<Entry> entries) {
 
     public record Claim(String idempotencyKey, String accountId) implements Entry {}
 
-    /** Has the account's stored row, if that was read ahead. */
-    public record Payout(PayoutRow row, RowTable.@Nullable Prefetched<Account> account) implements Entry {}
+    public record Payout(PayoutRow row) implements Entry {}
 
     /** {@code body} is empty unless {@code record} restores one. */
     public record Other(LogRecord record, ByteString body) implements Entry {}
@@ -35,16 +30,6 @@ public record ParsedChunk(LogChunk chunk, List<Entry> entries) {
     /** Reads the chunks of one thread. */
     public static final class Reader {
         private final EvidenceReader evidenceReader = new EvidenceReader();
-        private final Function<String, RowTable.@Nullable Prefetched<Account>> accountReader;
-
-        /** Creates a reader that reads no account ahead. */
-        public Reader() {
-            this(_ -> null);
-        }
-
-        public Reader(Function<String, RowTable.@Nullable Prefetched<Account>> accountReader) {
-            this.accountReader = accountReader;
-        }
 
         public ParsedChunk readChunk(LogChunk chunk) {
             CodedInputStream records = openAliasing(chunk.getEvidence());
@@ -104,9 +89,7 @@ public record ParsedChunk(LogChunk chunk, List<Entry> entries) {
         private Payout readPayout(CodedInputStream input, ByteString evidenceBytes, ByteString body)
                 throws IOException {
             PayoutEvidence evidence = evidenceReader.readEvidence(input, evidenceBytes);
-            return new Payout(
-                    PayoutRow.createQueued(evidence, evidenceBytes, body),
-                    accountReader.apply(evidence.getAccountId()));
+            return new Payout(PayoutRow.createQueued(evidence, evidenceBytes, body));
         }
 
         private static ByteString readBody(LogChunk chunk, CodedInputStream bodies) throws IOException {

@@ -27,10 +27,7 @@ import dev.payoutdb.server.node.state.legacy.LegacyRecordApplier;
 import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.rows.TableRows;
-import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.RecordStamp;
-import dev.payoutdb.server.node.state.store.RowTable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies committed chunks to the state. The result depends on the evidence alone, apart from the bytes of bodies, so
@@ -103,7 +100,7 @@ public final class RecordApplier {
                                 .build(),
                         payout.row()::getBody,
                         stamp);
-            case ParsedChunk.Payout payout -> applyPayout(payout.row(), payout.account(), stamp);
+            case ParsedChunk.Payout payout -> applyPayout(payout.row(), stamp);
             case ParsedChunk.Other(LogRecord record, ByteString body) -> {
                 int startVersion = record.getEpochStart().getRulesVersion();
                 ShardState.checkRulesVersion(startVersion);
@@ -185,7 +182,7 @@ public final class RecordApplier {
     }
 
     /** The primary appends a payout only for a key that has none, so that is not checked here. */
-    private void applyPayout(PayoutRow payout, RowTable.@Nullable Prefetched<Account> account, RecordStamp stamp) {
+    private void applyPayout(PayoutRow payout, RecordStamp stamp) {
         PayoutEvidence evidence = payout.getEvidence();
         if (!evidence.getReplaces().isEmpty()) {
             legacy.repairChain(evidence.getReplaces(), stamp);
@@ -202,7 +199,7 @@ public final class RecordApplier {
         if (evidence.getForcedLedgerEpoch() != 0) {
             payout.editFields(row -> ledgers.addForcedEntry(row, stamp));
         }
-        rows.insertPayout(payout, account, true, stamp);
+        rows.insertPayout(payout, true, stamp);
         recordReissue(evidence, stamp);
         unexplained.applyEarlierFindings(evidence, stamp);
         if (!evidence.getReplaces().isEmpty() && !lifecycle.chain().replacedBy().isEmpty()) {

@@ -94,7 +94,7 @@ class RowTableTest {
         try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
             RowTable<String, String> table = createTable(store);
             Map<String, String> expectedRows = new HashMap<>();
-            Map<String, RowTable.Prefetched<String>> prefetchedRows = new HashMap<>();
+            Map<String, RowTable<String, String>.Prefetch> prefetchedRows = new HashMap<>();
             List<Mutation> unwritten = new ArrayList<>();
             Random random = new Random(2);
             for (int step = 0; step < 50_000; step++) {
@@ -107,12 +107,20 @@ class RowTableTest {
                     }
                     case 1, 2, 3, 4 -> expectedRows.put(key, table.add(key, "row-" + step));
                     case 5, 6, 7, 8 -> table.pack(key);
-                    case 9, 10, 11 ->
-                        prefetchedRows.put(key, table.createPrefetcher().apply(key));
+                    case 9, 10, 11 -> {
+                        prefetchedRows.put(key, table.createPrefetch());
+                        prefetchedRows.get(key).readRow(key);
+                    }
+                    case 12 -> {
+                        store.write(unwritten);
+                        unwritten.clear();
+                        table.dropFrozenGeneration();
+                    }
                     default ->
-                        assertThat(table.findForUpdate(key, prefetchedRows.get(key)))
-                                .as("step=%d", step)
-                                .isEqualTo(expectedRows.get(key));
+                        prefetchedRows
+                                .getOrDefault(key, table.createPrefetch())
+                                .runWith(() ->
+                                        assertThat(table.findView(key)).as(key).isEqualTo(expectedRows.get(key)));
                 }
             }
         }
@@ -159,7 +167,8 @@ class RowTableTest {
     }
 
     private static void writeGeneration(WriteBackTable table, KeyValueStore store) {
+        // The second generation removes the first from memory.
         store.write(table.freezeGeneration());
-        table.dropFrozenGeneration();
+        store.write(table.freezeGeneration());
     }
 }
