@@ -17,20 +17,25 @@ final class RowCompactor {
     private static final byte[] FIRST_KEY = {};
     private static final byte[] END_KEY = {(byte) 0xff};
 
-    /** Each index is more than this many times as large as all newer ones together, so 300 million keys have at most six. */
+    /** Each index is more than this many times as large as all newer ones together, so 300 million keys have about six. */
     private static final int INDEX_SIZE_RATIO = 3;
 
     private final RowDirectory directory;
     private final RowVersions versions;
     private final KeyHasher hasher;
     private final int runsPerMerge;
+
+    /** The sealing thread merges the indexes up to this size, so that they do not pile up during a long merge. */
+    private final long maxSmallEntryCount;
+
     private volatile boolean cancelled;
 
-    RowCompactor(RowDirectory directory, RowVersions versions, KeyHasher hasher, int runsPerMerge) {
+    RowCompactor(RowDirectory directory, RowVersions versions, KeyHasher hasher, RowLayout layout) {
         this.directory = directory;
         this.versions = versions;
         this.hasher = hasher;
-        this.runsPerMerge = runsPerMerge;
+        runsPerMerge = layout.runsPerMerge();
+        maxSmallEntryCount = layout.tailBytes() / Long.BYTES;
     }
 
     /** Makes the running steps and all later ones throw {@link CancellationException}. */
@@ -70,13 +75,25 @@ final class RowCompactor {
         RunIndex index =
                 RunIndex.write(directory, () -> sorted.hasNext() ? sorted.nextLong() : RunIndex.END, entries.size());
         versions.replaceFiles(latest -> latest.withFirstTailSealed(run, index));
+        List<RunIndex> indexes = versions.peekFiles().indexes();
+        mergeIndexes(indexes.subList(findEndOfLargeIndexes(indexes), indexes.size()));
         return true;
     }
 
-    /** Merges indexes or runs, and returns whether any were due. Only this method removes them, so their files stay open. */
+    /** Returns the index after the last large element. The merging thread owns those before it, and the sealing thread the others. */
+    private int findEndOfLargeIndexes(List<RunIndex> indexes) {
+        int end = indexes.size();
+        while (end > 0 && indexes.get(end - 1).getEntryCount() <= maxSmallEntryCount) {
+            end--;
+        }
+        return end;
+    }
+
+    /** Merges large indexes or runs, and returns whether any were due. Only this method removes them, so their files stay open. */
     boolean mergeFiles() throws IOException {
         checkNotCancelled();
-        boolean hasMergedIndexes = mergeIndexes(versions.peekFiles().indexes());
+        List<RunIndex> indexes = versions.peekFiles().indexes();
+        boolean hasMergedIndexes = mergeIndexes(indexes.subList(0, findEndOfLargeIndexes(indexes)));
         return mergeRuns(versions.peekFiles().runs()) || hasMergedIndexes;
     }
 
@@ -102,7 +119,7 @@ final class RowCompactor {
                 entries,
                 inputs.stream().mapToLong(RunIndex::getEntryCount).sum());
         versions.replaceFiles(
-                latest -> latest.withIndexesMerged(indexes.size() - inputs.size(), indexes.size(), merged));
+                latest -> latest.withIndexesMerged(inputs, merged));
         return true;
     }
 

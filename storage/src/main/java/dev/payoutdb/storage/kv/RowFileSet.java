@@ -127,7 +127,9 @@ record RowFileSet(RowLog.Extent residentLog, List<RowLog.Extent> tails, List<Row
         return new RowFileSet(residentLog, tails, replaceRange(runs, start, end, List.of(merged)), indexes);
     }
 
-    RowFileSet withIndexesMerged(int start, int end, RunIndex merged) {
+    RowFileSet withIndexesMerged(List<RunIndex> inputs, RunIndex merged) {
+        int start = indexes.indexOf(inputs.getFirst());
+        int end = start + inputs.size();
         return new RowFileSet(residentLog, tails, runs, replaceRange(indexes, start, end, List.of(merged)));
     }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Appends to a {@link RowFile} through a buffer, and keeps the checksum of the whole file. */
+@SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here, so it has no offset.
 final class RowFileWriter {
     private static final int BUFFER_BYTES = 128 << 10;
 

@@ -78,7 +78,7 @@ final class RowFiles implements AutoCloseable {
         RowManifest constants =
                 manifest.toBuilder().clearTails().clearRuns().clearIndexes().build();
         versions = new RowVersions(directory, catalog, constants, files, executors.closer());
-        compactor = new RowCompactor(directory, versions, hasher, layout.runsPerMerge());
+        compactor = new RowCompactor(directory, versions, hasher, layout);
         if (stored == null) {
             versions.replaceFiles(UnaryOperator.identity());
         }

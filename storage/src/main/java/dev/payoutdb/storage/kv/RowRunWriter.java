@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Writes a {@link RowRun} from rows in ascending order. */
+@SuppressWarnings("ByteBufferBackingArray") // No buffer is a slice.
 final class RowRunWriter implements AutoCloseable {
     // A run that is not merged has the recent rows, which are read most. It is not compressed. See
     // journal/row-files.md.

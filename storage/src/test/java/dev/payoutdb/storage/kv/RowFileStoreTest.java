@@ -106,6 +106,17 @@ class RowFileStoreTest {
     }
 
     @Test
+    void mergesSmallAndLargeIndexesAtTheSameTime() {
+        // An index is large from 128 entries.
+        try (KeyValueStore store = RocksKeyValueStore.open(root, new RowLayout("a", "cp", 1 << 10, 2))) {
+            for (int count = 0; count < 5; count++) {
+                writeRows(store, 30);
+                model.assertMatches(store);
+            }
+        }
+    }
+
+    @Test
     void showsConcurrentReadersWholeWritesAndNoOlderRow() {
         try (KeyValueStore store = RocksKeyValueStore.open(root, new RowLayout("a", "cp", 2 << 10, 2))) {
             writeCounter(store, 0);
