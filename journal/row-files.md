@@ -37,11 +37,34 @@ Row files are the default. `row_files_enabled=false` selects the third row. Blob
 The row files' own share, from a profile of the same run, in µs a payout: writing 2.9, sealing 1.5, merging runs 2.8, merging indexes 0.4 and compacting the accounts 0.2. The tables that
 remain in RocksDB take 1.5. So the store fell from about 36 µs to about 9.
 
+In a whole cluster on a separate machine, with windows of 10 s and one run each, a batched payout fell from 392 to 284 µs. Other changes lay between those two commits, so that is not this change's own gain.
+
+### A long history
+
+The store alone, in a heap of 256 MiB, with 150 million payouts of two rows each. Their values were cut to 10 and 24 bytes to fit the disk, so the index has its real size, and the runs do not. One run each.
+
+| Measure | 4 million payouts | 150 million |
+|---|---|---|
+| Writing, with all merges, in each quarter of the fill | | 3.5, 4.0, 4.2 and 4.2 µs a payout |
+| An absent key | 0.4 to 0.8 µs | 1.5 µs |
+| The same with an emptied page cache: the first 20,000; the next 40,000 | | 15 µs; 4 µs |
+| A recent row; an old row | 3.7 µs; 12 µs | 4.6 µs; 21 µs |
+| An old row with an emptied page cache | | 120 µs of CPU time, and a p99 of 3 to 9 ms on a shared disk |
+| Opening | 1.3 s, with 750,000 accounts | 0.9 to 1.4 s, without accounts |
+| Anonymous memory of the process | 310 MB | 262 to 347 MB |
+| Filters, which should stay in the page cache | 11 MB | 400 MB |
+| A row of an ordered scan, as in a backup | 0.3 µs, at 1.5 million | 0.5 µs, cold |
+
+No cluster has run with such a history, so the CPU time and read latency of a whole cold shard are not measured.
+
+From the sizes of the benchmark's files, a further payout takes about 240 bytes: 180 to 197 in a merged run, 19 in the index and 29 in RocksDB. The rest of the disk column is constant: the accounts, and up to 32 runs that are not compressed.
+Converting a state of 1.5 million payouts and 750,000 accounts took 16 s of CPU time, from which the changelog's 15 minutes for 100 million are estimated.
+
 ## The design, and why
 
 **Rows stay in key order.** The first sketch appended rows once, unsorted, behind a hash index. That is the cheapest write, but backups, the comparison of two nodes' rows, the joining of
 two damaged states, migrations and two prefix scans all rely on ordered snapshots, and each node has its own hash key. Each would have needed a new protocol, and derived keys a second row in RocksDB. Sorting each tail once costs about 0.3 µs a payout,
-and a scan then merges the runs. So no caller changed, and the simulation's model of the store still holds. A scan for an absent prefix takes up to about 13 ms, because it reads the whole tail.
+and a scan then merges the runs. So no caller changed, and the simulation's model of the store still holds. A scan by prefix reads the whole tail and seeks in every run: up to 13 ms at 4 million payouts, and 27 to 47 ms at 150 million. Cold, it took 270 ms, so a large shard first does it on another thread.
 
 **The index names a run, and not an offset.** So an entry has 8 bytes, and runs can be merged without touching the index: a merged run stands for a range of numbers. The price is one directory page
 for each read, which scans need anyway.
@@ -69,6 +92,7 @@ RocksDB until it ended, and scans would have a third source. Staged rows and a c
 - A damaged row of a log has no known key. So a start does not open such a state, and a running node cannot scan that log's tables, although it can still read other keys. A repair from any intact node is unaffected. Joining
   two damaged states, which is needed only if every node is damaged, works for damage in runs, and not for damage in a log.
 - A scan of the accounts sorts them first, in windows of 524,288 keys. A node that compares its own rows with a peer's, on a slow link, repeats that for each page.
+- Sealing does not pause for a failover. In a gap of 500,000 payouts it took 1.3 s of another core.
 - Mapped files count in a process's resident size, although they are page cache.
 - The rows about payroll files stay in RocksDB. They expire after weeks, so they are too many for a resident log, and final runs would never free them.
 
@@ -77,6 +101,7 @@ RocksDB until it ended, and scans would have a third source. Staged rows and a c
 - **The first start after a compaction took 40 s.** The compaction copies rows in the order of their slots, and a start inserted them into a table that began small. With linear probing, sorted hashes then pile up at the table's beginning, in quadratic time. The manifest now has the table's size. No test had enough accounts to show it; the benchmark did.
 - **`ByteBuffer.wrap` was not free.** The node's limits on inlining keep the compiler from removing it, and it was a fifth of a lookup. Variable handles replaced it.
 - **Sorting all offsets of the resident log** would have taken 20 bytes of heap for each row, outdated ones included. That was found by reading, and led to the windows.
+- **One thread for all merges was too few.** While it merged an index of 300 million entries, 35 small indexes piled up, and an absent key took 14 µs instead of 1.5. The sealing thread now merges the small ones. The long fill was not repeated after that.
 - **Larger memtables alone gained nothing.** The cost is the rewriting of levels, and not the count of flushes.
 - **The power-loss test under `strace` failed once, wrongly.** With several threads writing, `strace` breaks a call into two lines, and the test then ignored that write and truncated a synced file. It now joins the lines.
 
@@ -84,4 +109,4 @@ RocksDB until it ended, and scans would have a third source. Staged rows and a c
 
 `RowFilesFaultTest` cuts the power after every append, commit and deletion of seeded histories, and recovers each manifest that RocksDB may have made durable. It flips bits throughout each kind of file, and fills the disk at
 each append. Four mutants remove a sync of a file, a sync of the directory, the flush before a deletion and a checksum, and it catches each. `RowFileStoreTest` compares the whole store with a sorted map, beside its threads.
-`RocksPowerLossTest`, `StoreFaultIT`, `LargeShardIT`, `BackupIT`, `CompatibilityIT` and `UpgradeIT` run on row files too.
+`RocksPowerLossTest`, `StoreFaultIT`, `LargeShardIT`, `BackupIT`, `CompatibilityIT` and `UpgradeIT` run on row files too, and a chaos run of 9 epochs passed with tails of 16 KiB and copies of files.

@@ -118,8 +118,7 @@ final class RowCompactor {
                 directory,
                 entries,
                 inputs.stream().mapToLong(RunIndex::getEntryCount).sum());
-        versions.replaceFiles(
-                latest -> latest.withIndexesMerged(inputs, merged));
+        versions.replaceFiles(latest -> latest.withIndexesMerged(inputs, merged));
         return true;
     }
 

@@ -50,5 +50,11 @@ class LargeShardIT extends AbstractClusterTest {
                 .filteredOn(
                         payout -> payout.required("idempotency_key").asText().startsWith("history"))
                 .hasSize(HISTORY_PAYOUT_COUNT);
+        assertThat(cluster.createOperatorApi(LocalCluster.WEST)
+                        .get("/v1/pay-runs/unused/derived-key-count")
+                        .requireSuccess()
+                        .required("key_count")
+                        .asLong())
+                .isZero();
     }
 }

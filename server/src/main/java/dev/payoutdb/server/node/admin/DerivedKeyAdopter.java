@@ -9,6 +9,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,13 +32,19 @@ final class DerivedKeyAdopter {
 
     /** Calls {@code onApplied} once these payouts are in the run, and every earlier record is applied. */
     void adoptPayouts(String payRunId, Runnable onApplied) {
-        adoptPage(payRunId, "", onApplied);
+        if (state.mayLackPayRuns()) {
+            new KeyScans(context, scope)
+                    .runAfterPrefetch(
+                            StateLayout.PAYOUT_PREFIX,
+                            PayRunKeys.derivePrefix(payRunId),
+                            () -> adoptPage(payRunId, "", onApplied));
+        } else {
+            commitLog.awaitAllApplied(onApplied);
+        }
     }
 
     private void adoptPage(String payRunId, String afterKey, Runnable onApplied) {
-        List<String> keys = state.mayLackPayRuns()
-                ? state.scanPayoutKeys(PayRunKeys.derivePrefix(payRunId), afterKey, KEYS_PER_RECORD)
-                : List.of();
+        List<String> keys = state.scanPayoutKeys(PayRunKeys.derivePrefix(payRunId), afterKey, KEYS_PER_RECORD);
         if (keys.isEmpty()) {
             commitLog.awaitAllApplied(onApplied);
             return;

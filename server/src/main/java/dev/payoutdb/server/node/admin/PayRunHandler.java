@@ -14,6 +14,7 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.store.StateLayout;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.Optional;
@@ -27,11 +28,13 @@ public final class PayRunHandler {
     private final ShardState state;
     private final CommitLog commitLog;
     private final PayRunCanceller canceller;
+    private final KeyScans keyScans;
 
     public PayRunHandler(ShardContext context, Scope scope, CommitLog commitLog) {
         state = context.getState();
         this.commitLog = commitLog;
         canceller = new PayRunCanceller(context, scope, commitLog);
+        keyScans = new KeyScans(context, scope);
     }
 
     public void handleRequest(PayRunRequest request, Consumer<AdminReply.Builder> onComplete) {
@@ -73,7 +76,11 @@ public final class PayRunHandler {
                         .setKeyCount(request.getCountManifestKeys().getIdempotencyKeysList().stream()
                                 .filter(key -> state.getManifests().containsKey(payRunId, key))
                                 .count()));
-            case COUNT_KEYS -> sendReply.accept(() -> countKeys(request.getCountKeys()));
+            case COUNT_KEYS ->
+                keyScans.runAfterPrefetch(
+                        StateLayout.CLAIM_PREFIX,
+                        request.getCountKeys().getPrefix(),
+                        () -> sendReply.accept(() -> countKeys(request.getCountKeys())));
         }
     }
 

@@ -47,6 +47,19 @@ public final class QueryPrefetcher {
         }
     }
 
+    /** Reads and discards the first rows of the table {@code prefix} from {@code keyPrefix}, which visits each of its runs. Any thread may call this. */
+    public void prefetchScan(char prefix, String keyPrefix) {
+        byte[] startKey = RowTable.encodeKey(prefix, keyPrefix);
+        byte[] endKey = startKey.clone();
+        // UTF-8 has no byte 0xff.
+        endKey[endKey.length - 1]++;
+        try {
+            store.scan(startKey, endKey, 1);
+        } catch (DamagedStoreException _) {
+            // As in prefetchRows.
+        }
+    }
+
     private void readChain(ReadQuery query, int payoutCount) {
         String key = query.getIdempotencyKey();
         if (key.isEmpty()) {
