@@ -73,11 +73,20 @@ class GatewayLoadTest {
                 .allSatisfy(primary -> assertThat(primary.abandonedCount).isZero());
     }
 
-    @ParameterizedTest(name = "latency {0} ms")
-    @CsvSource({"200, true", "300, true", "450, true", "2000, false"})
-    void asksForAnotherGatewayWhileItsPayoutsInFlightLimitAResponsiveBank(int latencyMs, boolean expected) {
+    @ParameterizedTest(name = "{0} payouts a request, {1} requests/s, latency {2} ms")
+    @CsvSource({
+        "5000, 60, 300, true",
+        "1000, 200, 300, true",
+        "1000, 120, 300, true",
+        "2000, 60, 300, true",
+        "2000, 60, 450, true",
+        "1000, 100, 450, true",
+        "5000, 60, 2000, false"
+    })
+    void asksForAnotherGatewayWhileItsPayoutsInFlightLimitAResponsiveBank(
+            int requestSize, int requestRate, int latencyMs, boolean expected) {
         createCluster(40, action -> fixture.loop.schedule(12, action));
-        fixture.bank.limits = new BankProvider.Limits(5_000, 60);
+        fixture.bank.limits = new BankProvider.Limits(requestSize, requestRate);
         fixture.bank.latencyMs = latencyMs;
         primaries.forEach(primary -> primary.createPayouts(25_000));
         fixture.loop.advance(3_000);
