@@ -16,6 +16,6 @@ These were compared by reasoning, with the [measured costs](restores.md#the-cost
 | More shards at once | A page of 32 KiB costs a router's loop about 1 ms, so 115 MiB a second would take almost four loops. |
 | **A rate that takes 2 hours, and pages that grow with the shard** | Chosen. Below 190 million payouts the rate stays at 10 MiB a second, and below 6.5 million a shard's pages stay at 32 KiB. |
 
-The size is estimated as 400 bytes a payout, because the shards' statuses have the count. A page reaches 256 KiB at 52 million payouts, where it costs the loop about 0.3 ms.
+The size is estimated as 400 bytes a payout, because the shards' statuses have the count. A new shard, where most payouts have an account of their own, had 523. A page reaches 256 KiB at 52 million payouts, where it costs the loop about 0.3 ms.
 
 **Not measured:** a backup of a large cluster, and its effect on acknowledgements. Only the computation of the rate has a test.

@@ -9,19 +9,22 @@ and its CPU times too high. The provider shared those cores.
 
 ## The profile
 
-µs a sent payout. The rows are the profiler's samples for the whole run, divided by a million. It undercounts, so they show shares, and only roughly add up to the last row, which is measured. Both runs also scanned about a quarter of their receipts.
+µs a sent payout, over a whole run of 30 or 35 s. The profiler undercounted, so its shares are scaled to the process's CPU time. The runs also scanned a fifth and a quarter of their receipts.
 
 | | Before | After |
 |---|---|---|
-| Decoding replies and pages, with two hashes | 3.7 | 3.6 |
-| RocksDB's flushes and compactions | 4.0 | 0.3 |
-| Storing and reporting the receipts | 2.8 | 3.3, with the new compression and the batch's digest |
-| Encoding requests | 1.4 | 1.3 |
-| HTTP | 1.7 | 1.6 |
-| Serving scans | 0.6 | 0.2 |
-| Garbage collection | 2.4 | 2.0 |
-| JIT compilation, in runs of 30 s | 2.6 | 3.1 |
-| **The process** | **19 to 21** | **17 to 18, and 13 in a window without a scan** |
+| Decoding replies and pages, with two hashes | 3.9 | 3.9 |
+| RocksDB's flushes and compactions | 4.1 | 0.4 |
+| Storing and reporting the receipts | 2.9 | 3.6, with the new compression and the batch's digest |
+| Encoding requests | 1.4 | 1.5 |
+| HTTP | 1.7 | 1.8 |
+| Serving scans | 0.6 | 0.1 |
+| Garbage collection | 2.4 | 2.2 |
+| JIT compilation | 2.6 | 3.5 |
+| **The process** | **22.5** | **20.0** |
+
+The later run had the higher load, and fewer payouts to spread its start over. Later windows took 13 µs without a scan, and 13 to 18 with one. An idle host took 15.4 in its last window.
+Avoiding two copies of each request and reply showed no gain of its own.
 
 So the goal of 10 µs is missed. On one warm thread, the best of 150 rounds of 10,000 receipts was:
 
@@ -59,10 +62,19 @@ The store was under 1 GB in these runs, and compactions cost more as it grows.
 
 ## Capacity
 
-In virtual time, one gateway sends the 120,000 payouts a second (`GatewayLoadTest`). On the shared cores it sent up to 96,000. With `max_in_flight_payouts` at 32,000, it has 267 ms for a request, of which the bank takes 200.
+In virtual time, one gateway sends the 120,000 payouts a second (`GatewayLoadTest`). **On real threads it does not.** On an idle host its rate rose from 76,000 to 98,000 in a run of 30 s, and batches of 31,000 payouts expired and were pulled again.
+`max_in_flight_payouts` admits six full requests, so 120,000 a second needs 250 ms a request, of which the bank takes 200. Encoding, decoding and the simulated bank's own work need the rest, or more.
 
-A second gateway added nothing there. A gateway called itself saturated only if no request had recently waited for a permit, and its oldest request was under 250 ms old. With a stated rate, and 200 ms a request, neither holds.
-It is now also saturated while that limit alone delays its next batch, and the bank answers within 0.5 s.
+| Attempt, one run each on the shared machine | Result |
+|---|---|
+| A limit of 64,000 | At most 100,000 a second, with requests of 344 to 778 ms. The run was short of CPU time, so it does not show whether the limit was the only cause. |
+| Also three requests in preparation, where `WriteGrants` admits one of that size | At most 96,000. Not kept, because it showed no gain, and a site's loss would leave more payouts uncertain. |
 
-Raising the default was rejected, because a hung bank leaves that many payouts uncertain at any load. The sharing raises that number too, but only during a backlog, and within the documented limit for each gateway.
-The test covers the gateway's statement. Two real gateways were not measured against such a bank.
+The default stays, because a bank that hangs during a backlog leaves that many payouts uncertain. So the peak needs a second gateway.
+
+A gateway called itself saturated only if no request had recently waited for a permit, and its oldest request was under 250 ms old. With requests of 1,000 or 2,000 payouts and 300 ms, it never did, and a second gateway got nothing.
+It is now also saturated while the limit alone delays its next batch, and the bank answers within 0.5 s.
+**A wrong guess:** the first test used requests of 5,000, and passed without the change too, probably because six requests leave in a burst. Its mutant showed that.
+
+`bench drain` showed it on a local cluster, scaled down to 1,000 payouts in flight, requests of 100 and 300 ms, which limits one gateway to 3,333 a second. The second round delivered 2,789 before the change, and 3,527 and 4,500 in two runs after it.
+In the last run the second gateway stored a third of the receipts. The first rounds, with cold gateways at load averages of over 100, showed no gain. Two gateways were not run at the target's rate.

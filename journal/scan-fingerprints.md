@@ -37,13 +37,19 @@ An entry that differs passes with a probability of under 2 in 10^13.
 The second read is answered from the gateway's cache, and the primary still filters it by fingerprints before it reads rows. That is the usual path for the log's last page, whose newest receipts are not applied yet.
 It is also the path of a payout that was held for days, whose claim is forgotten. The first scan then remembers that claim for the other two. A scan that must prove an absence never asks for fingerprints alone, because its last page may not come from the cache.
 
+On one shard at 4,000 payouts a second, the primary's profile had about 5.5 µs a payout for the scan on its event loop before, and up to 8 more for reading rows ahead. Afterward it had about 1.5, with the keeping of the fingerprints.
+The check of the change index adds 0.8. Those are single profiles of 30 s on a shared machine, and the earlier cluster was overloaded for part of its run.
+
 ## Overlapping the requests
 
 | Change | Receipts a second, with 200 ms a request |
 |---|---|
 | Before | 16,000 to 18,000 |
 | The next page is requested while the last one's probe runs | 22,000 to 38,000 |
-| Pages that an earlier scan has read are requested 8 at once | Over 125,000 in virtual time (`ReceiptReadTest` has pages of 100, and reads at least 12.5 a second) |
+| Pages that an earlier scan has read are requested 8 at once | 88,000 |
+
+Each row is from one to three runs of `benchmarks/gateway` on four cores of a shared machine, at a load average of 37 in the first row and up to 140 in the others.
+On an idle host, the first read reached 26,000 to 32,000 beside a backlog of submissions. A read costs the gateway 9 to 11 µs a receipt on the shared machine, of which decoding and routing take 3.4 when warm.
 
 A page's offsets come from the page before it. So it counts only after that one has passed its proof, and has ended where it was predicted to. Otherwise all later fetches are discarded.
 
@@ -60,6 +66,12 @@ The checks need two reads: a prompt one, and one a lag bound later. The third ar
 | End that scan where the stable cursor stops | Only a scan to the end corrects the offsets and the numbers of keyless entries after a late receipt. It is also the proof of absence that a resend and an outage's hold wait for. |
 | Run it in every third lag bound | A late return would be found in four bounds instead of two. |
 | Skip the decoding of a page whose bytes are unchanged | It needs the adapter's raw bytes, and a record of each shard's consumed pages at the gateway. It would save two decodings, and is the next step if a scanning gateway runs short of CPU time. |
+
+## The audit and the change feed
+
+`audit` already overlaps its reads, and has the same roofline of one page in each round trip: 10 minutes for 30 million receipts at 200 ms. One reader of the change feed takes about 30,000 payouts a second, so the peak needs several.
+The API could divide the feed by shard, and the SDK and `changes` now can too. For 302,000 payouts on a shared machine, a second pass of the feed took at most 29 µs a payout on the nodes and 11 on the routers, with their idle time. An audit took 24 and 10.
+Neither was run at the target's rate.
 
 ## Tests
 
