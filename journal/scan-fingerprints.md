@@ -76,4 +76,4 @@ Neither was run at the target's rate.
 ## Tests
 
 `ScanFingerprintTest` changes one field of an entry between the reply and the scan, with the lookups turned off. `ReceiptReadTest` has a failed proof and a wrong prediction.
-The first test of a failed proof could not fail: with 200 ms a page, the next page's probe fell into the failure's backoff. It now uses 1 s.
+The first test of a failed proof could not fail: with 200 ms a page, the next page's probe fell into the failure's backoff. With 1 s, the cache expired before the false page was needed. It now uses 600 ms.

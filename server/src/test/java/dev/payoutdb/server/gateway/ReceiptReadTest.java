@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.ConfigurationQuery;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
@@ -49,6 +50,7 @@ class ReceiptReadTest {
         final int shard;
         final ReceiptRead read;
         final long requestId = reads.size() + 1L;
+        final List<ReceiptLogCursor> cursors = new ArrayList<>();
         int pageCount;
         long endOffset;
         boolean complete;
@@ -72,6 +74,7 @@ class ReceiptReadTest {
 
         void receivePage(ReceiptPage page) {
             pageCount++;
+            cursors.add(page.getLogCursor());
             endOffset = page.getLogCursor().getOffset();
             receipts.addAll(ReceiptPages.readReceipts(page));
             failed = page.getFailed();
@@ -285,7 +288,9 @@ class ReceiptReadTest {
     @Test
     void discardsThePagesAfterOneThatFailsItsProof() {
         PagedRead scan = startProvenScan(5);
-        bank.latencyMs = 1_000;
+        // The next page arrives after the probe's backoff, and is needed before the cache's idle timeout.
+        bank.latencyMs = 600;
+        bank.probeLatencyMs = 10;
         advanceUntilLogRead(1);
         bank.omittedEntryCount = 10;
         advanceUntilLogRead(2);
@@ -297,6 +302,8 @@ class ReceiptReadTest {
         bank.probeOverride = Optional.empty();
 
         assertThat(scan.awaitKeys()).isEqualTo(listKeysOfFirstShard());
+        assertThat(scan.cursors)
+                .allMatch(cursor -> cursor.getProviderOffset() == Long.parseLong(cursor.getProviderCursor()));
         assertThat(scan.endOffset).isEqualTo(bank.receipts.size());
     }
 
