@@ -91,3 +91,39 @@ build_runtime() (
   fi
   echo "$runtime"
 )
+
+# Runs a JVM of the jars in $1 with the remaining arguments, for at most 60 s.
+run_archive_jvm() {
+  timeout -s KILL 60 "$JAVA_HOME/bin/java" "@$1/jvm/common.options" -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 \
+    -XX:ErrorFile=/dev/null -cp "$1/*" "${@:2}" 9>&-
+}
+
+# The JVM refuses an archive that is damaged, or that is of other jars or another JDK.
+is_class_archive_valid() {
+  run_archive_jvm "$1" -Xshare:on -XX:+VerifySharedSpaces -XX:SharedArchiveFile="$2" -version &>/dev/null
+}
+
+dump_class_archive() {
+  run_archive_jvm "$1" dev.payoutdb.server.process.ClassListMain "$2.list" &&
+    run_archive_jvm "$1" -Xshare:dump -XX:+AOTClassLinking -XX:SharedClassListFile="$2.list" -XX:SharedArchiveFile="$2.tmp" &&
+    is_class_archive_valid "$1" "$2.tmp" &&
+    mv -f "$2.tmp" "$2"
+}
+
+# Prints the path of a valid class archive for the jars in $1, and dumps it first if there is none. It shortens a
+# failover by linking a node's code in advance. See journal/class-archive.md.
+prepare_class_archive() (
+  umask 077
+  directory=${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/payoutdb
+  archive=$directory/classes-$(echo "$1 $JAVA_HOME" | cksum | cut -d ' ' -f 1).jsa
+  if ! is_class_archive_valid "$1" "$archive"; then
+    mkdir -p "$directory" && exec 9>"$archive.lock" && flock -w 60 9 || exit 1
+    if ! is_class_archive_valid "$1" "$archive"; then
+      # Each build and installation has an archive of its own, so only the newest few are kept.
+      find "$directory" -maxdepth 1 -name 'classes-*.jsa' -printf '%T@ %p\0' | sort -zrn | tail -zn +8 |
+        while IFS=' ' read -rd '' _ old_archive; do rm -f "$old_archive"{,.list,.lock,.log}; done
+      dump_class_archive "$1" "$archive" &>"$archive.log" || { rm -f "$archive.tmp"; echo "The dump's output is in $archive.log" >&2; exit 1; }
+    fi
+  fi
+  echo "$archive"
+)

@@ -2,6 +2,7 @@ package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import com.sun.net.httpserver.HttpServer;
 import java.io.File;
 import java.io.IOException;
@@ -12,18 +13,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code bin/payoutdb} in the layout of a release archive, on the jars that this build packaged. */
 class LauncherIT {
+    private static final String[] NODE_ARGUMENTS = {"node", "--topology", "missing.json", "--name", "node-0-0"};
+
     @TempDir
     Path directory;
 
@@ -57,8 +63,36 @@ class LauncherIT {
 
     @Test
     void startsAProcessCommandWithItsJvmOptionsAndReturnsItsExitCode() throws Exception {
-        Result result = runLauncher("node", "--topology", "missing.json", "--name", "node-0-0");
+        Result result = runLauncher(NODE_ARGUMENTS);
         assertThat(result).isEqualTo(new Result(1, "error: The topology file missing.json does not exist\n"));
+    }
+
+    @Test
+    void reusesTheClassArchiveUntilItIsDamaged() throws Exception {
+        Result first = runLauncher(NODE_ARGUMENTS);
+        Path archive;
+        try (Stream<Path> files = Files.list(directory.resolve("cache/payoutdb"))) {
+            archive = files.filter(file -> file.toString().endsWith(".jsa")).collect(MoreCollectors.onlyElement());
+        }
+        FileTime dumpTime = Files.getLastModifiedTime(archive);
+        assertThat(runLauncher(NODE_ARGUMENTS)).isEqualTo(first);
+        assertThat(Files.getLastModifiedTime(archive)).isEqualTo(dumpTime);
+
+        byte[] bytes = Files.readAllBytes(archive);
+        Arrays.fill(bytes, 1 << 20, 2 << 20, (byte) 0x55);
+        Files.delete(archive);
+        Files.write(archive, bytes);
+
+        assertThat(runLauncher(NODE_ARGUMENTS)).isEqualTo(first);
+        assertThat(Arrays.equals(Files.readAllBytes(archive), bytes)).isFalse();
+    }
+
+    @Test
+    void startsANodeWithoutAUsableCacheDirectory() throws Exception {
+        Files.writeString(directory.resolve("cache"), "not a directory");
+        assertThat(runLauncher(NODE_ARGUMENTS).output())
+                .contains("no class archive")
+                .endsWith("error: The topology file missing.json does not exist\n");
     }
 
     @Test
@@ -121,6 +155,7 @@ class LauncherIT {
         Collections.addAll(builder.command(), arguments);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("PAYOUTDB_TOKEN", "token");
+        builder.environment().put("XDG_CACHE_HOME", directory.resolve("cache").toString());
         return builder.start();
     }
 

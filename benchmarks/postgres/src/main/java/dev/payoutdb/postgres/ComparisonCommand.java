@@ -60,8 +60,11 @@ public final class ComparisonCommand implements Callable<Integer> {
             description = "Seconds before each workload's measurement. The last value repeats.")
     List<Integer> warmUpSeconds = List.of(60);
 
-    @Option(names = "--duration", description = "Measured seconds of each workload.")
-    int durationSeconds = 60;
+    @Option(
+            names = "--duration",
+            split = ",",
+            description = "Measured seconds of each workload. The last value repeats.")
+    List<Integer> measuredSeconds = List.of(60);
 
     @Option(names = "--accounts", description = "Accounts, each of which first gets one payout.")
     int accountCount = 750_000;
@@ -144,7 +147,8 @@ public final class ComparisonCommand implements Callable<Integer> {
                     deployment,
                     generator,
                     workloads.get(index),
-                    warmUpSeconds.get(Math.min(index, warmUpSeconds.size() - 1)));
+                    warmUpSeconds.get(Math.min(index, warmUpSeconds.size() - 1)),
+                    measuredSeconds.get(Math.min(index, measuredSeconds.size() - 1)));
             checkOptions = index == 0 ? checkOptions.withLatencyStartMicros(startMicros) : checkOptions;
         }
         Verdict verdict = checker.check(List.of(generator.getHistory()), checkOptions);
@@ -155,7 +159,8 @@ public final class ComparisonCommand implements Callable<Integer> {
     }
 
     /** Prints the workload's figures, and returns the time at which their measurement began. */
-    private long measureWorkload(Deployment deployment, LoadGenerator generator, Workload workload, int startSecond) {
+    private long measureWorkload(
+            Deployment deployment, LoadGenerator generator, Workload workload, int startSecond, int durationSeconds) {
         int endSecond = startSecond + durationSeconds;
         Load load = generator.start(workload.createProfile(
                 rates.getOrDefault(workload, workload.defaultRate), accountCount, Duration.ofSeconds(endSecond + 1)));

@@ -55,15 +55,23 @@ public record BenchmarkReport(
                                         slowest.uncertainCount(),
                                         slowest.phasesMs())));
         if (!resources.isEmpty()) {
-            text.append("%n%-12s %9s %8s %13s %14s %12s%n"
-                    .formatted("kind", "processes", "CPU s", "peak RSS MiB", "start RSS MiB", "end RSS MiB"));
+            text.append("%n%-12s %9s %8s %13s %14s %14s %12s%n"
+                    .formatted(
+                            "kind",
+                            "processes",
+                            "CPU s",
+                            "peak RSS MiB",
+                            "without files",
+                            "start RSS MiB",
+                            "end RSS MiB"));
         }
-        resources.forEach((kind, usage) -> text.append("%-12s %9d %8.1f %13d %14d %12d%n"
+        resources.forEach((kind, usage) -> text.append("%-12s %9d %8.1f %13d %14d %14d %12d%n"
                 .formatted(
                         kind,
                         usage.processCount(),
                         usage.cpuSeconds(),
                         usage.peakRssMib(),
+                        usage.peakAnonymousMib(),
                         usage.startRssMib(),
                         usage.endRssMib())));
         text.append(

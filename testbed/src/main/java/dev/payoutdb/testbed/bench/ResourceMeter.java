@@ -34,20 +34,28 @@ public final class ResourceMeter implements AutoCloseable {
      * The usage of all processes of one kind.
      *
      * @param peakRssMib the highest peak of one process, since its start
+     * @param peakAnonymousMib the highest sample of one process without its mapped files, which are page cache
      * @param startRssMib the largest process at the first sample, to compare with {@code endRssMib}
      */
-    public record Usage(int processCount, double cpuSeconds, long peakRssMib, long startRssMib, long endRssMib) {
+    public record Usage(
+            int processCount,
+            double cpuSeconds,
+            long peakRssMib,
+            long peakAnonymousMib,
+            long startRssMib,
+            long endRssMib) {
         Usage add(Usage other) {
             return new Usage(
                     processCount + other.processCount,
                     cpuSeconds + other.cpuSeconds,
                     Math.max(peakRssMib, other.peakRssMib),
+                    Math.max(peakAnonymousMib, other.peakAnonymousMib),
                     Math.max(startRssMib, other.startRssMib),
                     Math.max(endRssMib, other.endRssMib));
         }
     }
 
-    private record Sample(String kind, double cpuSeconds, long rssMib, long peakRssMib) {}
+    private record Sample(String kind, double cpuSeconds, long rssMib, long peakRssMib, long peakAnonymousMib) {}
 
     /** Starts to measure. Without a {@code cluster}, it measures only this process. */
     public ResourceMeter(@Nullable LocalCluster cluster) {
@@ -70,13 +78,14 @@ public final class ResourceMeter implements AutoCloseable {
         sampleProcesses();
         Map<String, Usage> usage = new TreeMap<>();
         lastSamples.forEach((pid, last) -> {
-            Sample first = firstSamples.getOrDefault(pid, new Sample(last.kind(), 0, 0, 0));
+            Sample first = firstSamples.getOrDefault(pid, new Sample(last.kind(), 0, 0, 0, 0));
             usage.merge(
                     last.kind(),
                     new Usage(
                             1,
                             last.cpuSeconds() - first.cpuSeconds(),
                             last.peakRssMib(),
+                            last.peakAnonymousMib(),
                             first.rssMib(),
                             last.rssMib()),
                     Usage::add);
@@ -108,8 +117,17 @@ public final class ResourceMeter implements AutoCloseable {
                     .ifPresent(cpu -> {
                         long rssMib = parseMib(status, "VmRSS:");
                         if (rssMib > 0) {
+                            Sample previous = lastSamples.get(pid);
+                            long peakAnonymousMib = Math.max(
+                                    parseMib(status, "RssAnon:"), previous == null ? 0 : previous.peakAnonymousMib());
                             lastSamples.put(
-                                    pid, new Sample(kind, cpu.toMillis() / 1e3, rssMib, parseMib(status, "VmHWM:")));
+                                    pid,
+                                    new Sample(
+                                            kind,
+                                            cpu.toMillis() / 1e3,
+                                            rssMib,
+                                            parseMib(status, "VmHWM:"),
+                                            peakAnonymousMib));
                         }
                     });
         } catch (IOException e) {

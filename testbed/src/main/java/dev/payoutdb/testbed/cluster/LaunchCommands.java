@@ -41,6 +41,9 @@ final class LaunchCommands {
             command.addAll(List.of("taskset", "--cpu-list", cpuLists.getLast()));
         }
         List<String> jvmOptions = new ArrayList<>(getJvmOptions(process));
+        if (process.kind().equals(ClusterProcess.NODE)) {
+            ClassArchive.findNodeOption().ifPresent(jvmOptions::add);
+        }
         if (ClusterOptions.isSmallMachine()) {
             jvmOptions.add(ClusterOptions.QUICK_START_JVM_OPTION);
         }
