@@ -108,6 +108,7 @@ abstract class EmployerCases {
         Map<String, ?> resolution =
                 Map.of("state", "cancelled", "expected_version", 1, "bank_confirmation", "none", "reason", "test");
         ObjectNode payout = ApiFixture.createPayout(ids.key(), ids.account(), 7);
+        payout.withObjectProperty("destination").put("holder_name", "Caller");
         return List.of(
                 entry("getCredential", new Call("")),
                 entry("getEmployer", new Call(ids.employer())),
@@ -271,7 +272,13 @@ abstract class EmployerCases {
                 reply = sendCall(api.operator, call.getKey(), call.getValue(), HEADER, caller);
             }
             assertThat(reply.status()).as("%s: %s", call.getKey(), reply.body()).isNotIn(403, 500, 503);
-            assertThat(reply.body().toString()).as(call.getKey()).doesNotContain(SECRET, Employers.MARKER + caller);
+            // A list's first page may have only other tests' payouts, whose holders are all named Example.
+            assertThat(reply.body().toString())
+                    .as(call.getKey())
+                    .doesNotContain(SECRET, "Example", Employers.MARKER + caller);
+            assertThat(reply.body().findValuesAsText("employer"))
+                    .as(call.getKey())
+                    .allMatch(caller::equals);
             descriptions.add(call.getKey() + " " + describeReply(reply, ids).replace(caller, "CALLER"));
         }
         return descriptions;
