@@ -271,6 +271,12 @@ abstract class EmployerCases {
                 // An operator may call every operation, so only the named employer limits it.
                 reply = sendCall(api.operator, call.getKey(), call.getValue(), HEADER, caller);
             }
+            // The feed's first pages may be empty, because later changes have superseded their entries.
+            while (reply.body().path("has_more").asBoolean()
+                    && reply.body().get("data").isEmpty()) {
+                reply = client.get("/v1/payout-changes?limit=2000&cursor="
+                        + reply.body().get("next_cursor").asText());
+            }
             assertThat(reply.status()).as("%s: %s", call.getKey(), reply.body()).isNotIn(403, 500, 503);
             // A list's first page may have only other tests' payouts, whose holders are all named Example.
             assertThat(reply.body().toString())
