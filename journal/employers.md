@@ -20,6 +20,8 @@ Replies lose the prefix in one JSON generator, which also covers IDs inside mess
 
 My first version accepted an employer's own stored IDs, so that a key from the bank could be pasted. But the SDK compares each reply's key with its request, and would have reported a paid row as unanswered. They are now refused.
 
+The test of every operation first passed with the feed's filter removed. It read only the first page, which was empty on a busy cluster, because later changes had superseded its entries. It now reads on.
+
 An operator without an employer sees stored IDs. I had planned an `employer` column for every export and every command that reads one. With stored IDs, all of those worked unchanged.
 
 ## Many homes on one shard
