@@ -47,7 +47,7 @@ Until a shard has a claim, a payout of `default` costs one test of a flag. After
 Rows are refused one by one. Refusing the request would let two half-paid reruns block each other forever.
 
 I first left the claims out of the rebuild, and called that a double mishap. But after a restore every file is run again, by an operator whose credential can name any employer.
-A shard now reads the lost claims from the payouts since its last surviving record. Payouts of `default` do not wait for that, which leaves a few seconds open.
+A shard now reads the lost claims from the payouts since its last surviving record. Payouts of `default` do not wait for that, which leaves a few seconds open. That is a known issue.
 
 Equal account IDs share a shard, so employers that all number their workers from 1 load a few shards with claims. That is not measured.
 

@@ -329,3 +329,55 @@ A model ran 26 of 145 on real processes, mostly those about double payments. 25 
 
 They are in the README's known issues. One run also ended undiagnosed: a random load with a forced failover paid nobody twice, but its rerun was refused for 22 rows, and 20 of 140 wages stayed unpaid.
 It gave each destination two wages, which collide with rebuilt claims at any amount. That was not confirmed as the cause.
+
+## Changes from `fdfe36b8` to `5f235a23`
+
+A model that had written none of them read the changed and deleted lines of the tests, the simulation and the history check. It read few of the new tests, and ran no real cluster and no mutant.
+
+### Tests that block the second replication path
+
+Ten scenarios and one shared set-up gained `blockSecondPath()`. The model ran the ten without it, and all failed. No failure was a wrong answer.
+
+| Test | Without the filter | Verdict |
+|---|---|---|
+| `SwitchoverTest.waitsForTheOfferedEnd` | With replies delayed by 400 ms, writes are held for 750 to 773 ms. The limit is 700 ms. | **Weaker, and not restored.** The product exceeds the limit. The cause was not traced. |
+| `ReplicationRateTest.sendsNoSecondCopy*` | A standby whose replies are held gets the same records ten times, nine of them from witnesses. | **Weaker, and not restored.** The limit of one copy now holds only for the primary. A congested link gets more traffic than before. |
+| `ReplicationRateTest.pacesALaggingFollower*` | The standby lacks 1 payout instead of at least 150. | **Weaker, and not restored.** `catch_up_records_per_second` does not limit a witness, as the manual now says. |
+| `CatchUpTest.stopsAtTheFirstChunkWithoutBodies` | The next ledger lists a payout that the standby had. | Changed behavior: a witness's chunks count only once the primary confirms them. The guarantees now name that case. |
+| `ReadConsistencyTest` (two), `FencingTest`, `JournalRepairTest`, `ReconciliationSourceTest`, `StateRepairTest` | The follower does not lag, so the state under test does not arise. The one read that succeeds has its body. | The set-up needs the filter, and no assertion changed. |
+
+### Other changes
+
+| Test or check | Verdict |
+|---|---|
+| `ReadPropertyTest` | **Weaker:** it allowed 36,000 steps instead of 12,000 for 50 answers of lagging followers. All 16 cases pass with 12,000, which is restored. |
+| `RollbackTest` | Stricter than `RollbackLimitsTest`, but **a case was lost:** the fork was a follower of the lost epoch, and became its primary. Both run now. |
+| `LaggingFullWitnessTest` | The forced case now needs a restarted witness to stall. The stall had no test that is expected to fail, and has one now. |
+| `amended-payout-sent` | Weaker only for an amendment that began before its original was admitted or stored, and whose payout was not acknowledged. The manual gained that exception in the same commit. The refused row still counts in the run's review and totals. |
+| `PayoutAudit`, `ReadChecker` | The first accepts a held payout as pending, and the second ignores `is_held`. In random runs `payday-stranded` requires that none stays held. Nothing checks that `is_held` never returns within a session. |
+| `false-conflict` | It also accepts another employer's attempt with the same local key, amount and destination. That is the new rule, except that it does not compare the account. |
+| `AbandonedHistoryTest`, `WholeRecordTest` | With the old set-ups, the fork is deposed earlier, and the salvage finds the bodies earlier. The filters keep the states under test, and no assertion changed. |
+| `BankBehaviorTest` | One case has its deadline of 38 s again. The other builds its backlog with a pause: with a disconnection, 10 payouts are paid before the funds end, where the test needs fewer. |
+| `RefusalTest`, `RejectionTest`, `CancellationTest` | Changed behavior: a resume is followed by one lag bound. The first two allow exactly that, and `RejectionTest` also requires it. The third has a bound of 0, and still requires both outcomes of its race. |
+| `BackupIT`, `RestoreLimitsTest`, `FirstReadTest`, `PaymentHashTest`, `LostOrdersTest`, `ReplacementRulesTest` | Tests that were expected to fail now pass, or assert the safe answer of a limit below. |
+| `IncompleteRunCorrectionTest` | Deleted with its option. `PayFileRecoveryTest` checks each row instead, also with other bank numbers and an expired claim. |
+| `SalvageTest` | Changed behavior: a node with an unsalvaged tail may become the primary. The same set-up still requires the salvage. |
+| `LargePayoutIT` | The heap doubled, and the gap grew by 75%. Its bodies still exceed the heap, by about 5% instead of 20%. |
+| `ForcedFailoverTest` | It lets the replies to quorum writes through. The witnesses' replies and the local reads of the survey are still held. |
+| `ShardHintsTest`, `AlteredReceiptTest`, `ReceiptReadTest`, `RowTableTest`, `RocksPowerLossTest`, `BankLogCheckTest`, `BankOutageTest` | Stricter or equal. The hints have a fixed size, so a test of eviction replaces that of growth. |
+
+### Claimed limits
+
+A limit stands only if two histories with equal evidence need different answers, or if its wait is necessary.
+
+| Claim | Verdict |
+|---|---|
+| [Another system's receipts, a replaced reference, and an entry of 0.3.0 with metadata](untagged-receipts.md) | They stand. In the last, the two hashes differ, but neither can be computed from the receipt. |
+| [`may_omit_payouts`, an unlinked correction, and a row that 0.4.0 stopped](corrections-after-a-loss.md#what-no-rule-can-decide) | They stand. |
+| [A manual delivery during a hang that no gateway noticed](bank-outages.md) | It stands: no process has observed anything. The two other cases of that entry are still known issues. |
+| [A witness that crashes while a site is down](witness-stalls.md) | It stands. |
+| A full witness, if the new primary lacks a body | **Not proven.** A witness without bodies has nothing to lose. For one with bodies, "saving it takes a commit" is a rule of this protocol: the candidate could first copy them to its own disk and to the other witness. |
+| A full witness, if a forced failover knows no commit position | **Not proven.** The wait follows from taking a witness's base for committed, and from not storing that position. Both are choices, and the records have two other copies. |
+| [A rerun under `default` during the rebuild of payment claims](employers.md) | **Not proven.** The guarantees listed it as a residual risk, but waiting for the rebuild would prevent it. With the rebuild's scans dropped for 3 s after a restore, 5 of 10 paid wages were accepted again. |
+
+The last three are known issues, each with a test that is expected to fail.

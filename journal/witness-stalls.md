@@ -56,7 +56,7 @@ more than fitted, stopped, and could not open its journal again. The free space 
 the selected log contains, is as safe to apply as in the standby's catch-up, which may already have applied it. And the trimming rule leaves a copy on the candidate and a second one elsewhere, so the full witness never has the only one.
 Both special cases for forced epochs are deleted. With the full witness restarted and east destroyed, the forced failover now completes on a disk that is smaller than the gap.
 
-Two waits remain, and the guarantees state them as limits:
+Two waits remain. They are known issues, because [neither is proven necessary](test-review.md#claimed-limits):
 
 - **No process knows the commit position,** because the witness with the longer log has restarted too. Those records may be an uncommitted tail, and every later candidate takes a witness's base for committed. Storing the position
   at the witnesses would shorten this wait, but a witness that returns with an abandoned history would then present that as committed.

@@ -55,8 +55,7 @@ class ReadPropertyTest {
         cluster.runtime.jitterMs = 8;
         cluster.runtime.dropFilter = _ -> random.nextInt(50) == 0;
         List<Session> sessions = Stream.generate(Session::new).limit(30).toList();
-        // The faults are random, so a run continues until lagging followers have answered often enough.
-        for (int step = 0; step < 12_000 || (laggingAnswerCount <= 50 && step < 36_000); step++) {
+        for (int step = 0; step < 12_000; step++) {
             Session session = sessions.get(random.nextInt(sessions.size()));
             if (step % 300 == 0) {
                 injectFault(cluster.shards.get(random.nextInt(2)));

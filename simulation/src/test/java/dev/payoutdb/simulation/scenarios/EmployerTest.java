@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.computeSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
@@ -11,6 +12,7 @@ import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.PayFileClient;
 import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several employers, of which one has the home of the employer default, and one has the other shard. */
 class EmployerTest extends PayFileScenario {
@@ -152,5 +155,43 @@ class EmployerTest extends PayFileScenario {
         assertThat(payAs(FAR, declareRun("january"), ANN, BOB).countCommittedRows())
                 .isEqualTo(2);
         assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Payouts of the employer default do not wait for the rebuild of the payment claims",
+            withExceptions = AssertionError.class)
+    void refusesARerunUnderTheDefaultEmployerDuringTheRebuildOfPaymentClaims() {
+        // The file needs a wage whose payout and claim are on different shards.
+        Wage[] wages = createWages("w", 10).toArray(Wage[]::new);
+        Outcome rerun = computeSetUp(() -> {
+            startPayroll(1);
+            cluster.runFor(3_000);
+            List<ShardBackup> backups = cluster.getShards().stream()
+                    .map(shard -> ShardBackup.create(cluster.getPrimary(shard)))
+                    .toList();
+            payAs(FAR, declareRun("january"), wages);
+            for (Wage wage : wages) {
+                awaitState(Employers.toStoredId(FAR, wage.deriveKey("january")), PayoutState.PAID);
+            }
+            ShardBackup.restoreCluster(cluster, backups);
+            cluster.healAll();
+            PacketFilter scans = network.dropPackets(
+                    packet -> packet.envelope().getWageQuery().getScanPayouts().getForPaymentClaims());
+            finishRestore();
+            // The pause and the cancellation prevent the second payment, which would fail the final audit.
+            setOutboxesPaused(true);
+            List<Outcome> outcomes = new ArrayList<>();
+            new PayFileClient(clients, operator, createFile(Employers.DEFAULT, declareRun("january"), wages))
+                    .payFile(outcomes::add);
+            cluster.runFor(3_000);
+            scans.remove();
+            runUntil("the rerun ends", () -> !outcomes.isEmpty());
+            cancelRun("january");
+            setOutboxesPaused(false);
+            return outcomes.getFirst();
+        });
+
+        assertThat(rerun.countCommittedRows()).as("committed rows of the rerun").isZero();
     }
 }

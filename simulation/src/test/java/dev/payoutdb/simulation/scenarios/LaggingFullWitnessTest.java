@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Condition;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third site's witness fills and falls behind while the other two commit. A failover then needs it. */
 class LaggingFullWitnessTest extends Scenario {
@@ -96,6 +98,48 @@ class LaggingFullWitnessTest extends Scenario {
         assertThat(getModel().getEpoch()).isEqualTo(1);
         assertWayOutIsNamed();
         awaitPromotionAfter(getWitness(Site.EAST)::start);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A candidate applies no evidence without bodies before its epoch start",
+            withExceptions = AssertionError.class)
+    void failsOverInEvidenceOnlyModeIfTheFullWitnessHasNoBody() {
+        runSetUp(() -> {
+            startWithOneSmallDisk(1, false);
+            List<Packet> appends = recordPackets(matchTo(getWitness(Site.CENTRAL), MessageCase.WITNESS_APPEND));
+            overfillCentralWitnessAndCrashEast();
+            assertThat(appends.stream()
+                            .flatMap(append -> append.envelope().getWitnessAppend().getChunksList().stream()))
+                    .isNotEmpty()
+                    .allMatch(chunk -> chunk.getBodies().isEmpty());
+            operator.declareSite(Site.EAST, true);
+        });
+
+        assertThat(getEpochBeforeTheDiskGrows()).isGreaterThan(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restarted witness forgets its commit position", withExceptions = AssertionError.class)
+    void completesAForcedFailoverAfterTheWitnessWithTheLongerLogHasRestarted() {
+        runSetUp(() -> forceFailoverAfterRestartOf(2, Site.WEST));
+
+        long epoch = getEpochBeforeTheDiskGrows();
+        runSetUp(() -> operator.confirmFence(0, getModel().getEpoch()));
+
+        assertThat(epoch).isGreaterThan(1);
+    }
+
+    /** Returns the epoch after {@code TIMEOUT_MS}, and then enlarges the central witness's disk, so that the final audit can pass. */
+    private long getEpochBeforeTheDiskGrows() {
+        runSetUp(() -> cluster.runFor(TIMEOUT_MS));
+        long epoch = getModel().getEpoch();
+        runSetUp(() -> {
+            getWitness(Site.CENTRAL).getDisk().setCapacityBytes(100_000_000);
+            runUntil("the next epoch starts", () -> getModel().getEpoch() > 1);
+            cluster.runFor(OBSERVATION_MS);
+        });
+        return epoch;
     }
 
     @SeededTest
@@ -211,6 +255,10 @@ class LaggingFullWitnessTest extends Scenario {
 
     private void loseEastInEvidenceOnlyMode() {
         startWithOneSmallDisk(1, false);
+        overfillCentralWitnessAndCrashEast();
+    }
+
+    private void overfillCentralWitnessAndCrashEast() {
         operator.setOutboxPaused(0, false);
         PacketFilter stall = stallReplication();
         overfillCentralWitness();

@@ -230,6 +230,10 @@ abstract class PayFileScenario extends ForcedScenario {
     void restoreCluster(List<ShardBackup> backups) {
         ShardBackup.restoreCluster(cluster, backups);
         cluster.healAll();
+        finishRestore();
+    }
+
+    void finishRestore() {
         runUntil(
                 "every shard is restored",
                 () -> cluster.getShards().stream()

@@ -73,6 +73,18 @@ class RollbackTest extends ForcedScenario {
         assertThat(listReportedProcesses()).contains(westReplica.getName());
     }
 
+    @SeededTest
+    void salvagesAForkThatWasAFollowerOfAHigherEpoch(long seed) {
+        List<String> lostKeys =
+                stopFork(seed, () -> awaitPromotionAfter(() -> operator.switchOver(0, standby.getName())));
+        List<String> newKeys = writePayouts(30);
+
+        westReplica.start();
+
+        assertForkIsSalvaged(lostKeys, newKeys);
+        assertThat(listReportedProcesses()).contains(westReplica.getName());
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {ClusterConfig.SPARE_WITNESS_GROUP, ClusterConfig.MAIN_WITNESS_GROUP})
     void salvagesAForkWithAForcedEpoch(String witnessGroup) {
