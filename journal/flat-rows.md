@@ -44,8 +44,20 @@ A row that another thread has read is current unless a generation that was unwri
 one has left memory does the loop read the row itself. So the loop does no bookkeeping for a prefetched row. The first version dropped a generation as soon as it was written, which
 invalidated every running prefetch.
 
+### The whole failover
+
+A crash with a gap of 500,000 and a standby whose code is cold, on an idle machine with 32 vCPUs. Each is one run with a profiler, and includes the other changes of its time.
+
+| State | Paying again, s | The standby's loop, CPU s | Its collector, CPU s |
+|---|---|---|---|
+| Before | 8.4 | | |
+| `PayoutRow`, the reused buffer, and the [streamed copy](gap-copy.md) | 7.9 | 5.2 | 2.8 |
+| Also parsing on other threads, and [row files](row-files.md) | 6.3 | 4.6 | 2.4 |
+| Also the larger heap and generations | 3.9 | 3.2 | 1.1 |
+
 ## Wrong guesses
 
+- **The compiler's two threads are a limit.** C2 takes 2.9 s of CPU in that failover. With six compiler threads and no uncommon traps, it took 3.75 s instead of 3.86 s, in one run each. That was not kept.
 - **`bench state` measured the current rules.** Its log had no epoch start, so it ran the frozen rules of release 0.3.0. The first profile showed that. It now selects the current ones.
 - **A benchmark whose receipts follow within 1,000 payouts stands for a gap.** Its rows stay in the cache and die young. Under a real burst thousands of payouts are open at any time. With
   generations of 16 MiB, about half of them were open at a generation's end, and so were written, read again and written again. The first two steps took the rules to 3.5 µs, and the real standby's loop still took 10.
@@ -58,5 +70,5 @@ The change filter of a lagging follower removed two hashes for each applied payo
 
 ## What is left
 
-A payout that outlives its generation costs twice as much, because it is encoded, written and decoded once more. That is every payout of a long backlog. Hash lookups of rows that have left the cache are 10% of the loop, encoding and packing 13%, and the index of pending payouts 5%. Rows in arrays, which a batch names by their index,
-would remove most of the first and the last. The loop could also leave the encoding to the writer, if finished rows were cheap for the collector.
+A payout that outlives its generation costs twice as much, because it is encoded, written and decoded once more. That is every payout of a long backlog. In the last run above, lookups of rows that have left the cache took 0.35 s of the loop, encoding and packing 0.32 s, the calls of all listeners 0.24 s, and the indexes 0.2 s. Rows in arrays, which a batch names by their index,
+would remove most of the lookups. The loop could also leave the encoding to the writer, if finished rows were cheap for the collector.

@@ -49,7 +49,7 @@ final class PaydayRuns {
     }
 
     static long getAmountMinor(int worker) {
-        return 100_000 + worker % 99_991;
+        return 100_000L + worker % 99_991;
     }
 
     /** Returns the worker of an account ID, with or without its employer's prefix. */

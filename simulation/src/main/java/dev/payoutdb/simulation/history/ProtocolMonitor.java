@@ -323,7 +323,6 @@ public final class ProtocolMonitor {
         }
     }
 
-    /** A seal believes what a readmitted witness lacks, so it must have all that was committed on its word. */
     /** Its chunks do not count as delivered, so they must be in the follower's next ledger until a primary confirms them. */
     private void checkWitnessReply(String witness, FetchReply reply) {
         if (reply.getChunksList().stream().anyMatch(LogChunk::getBodiesMissing)) {
@@ -334,6 +333,7 @@ public final class ProtocolMonitor {
         }
     }
 
+    /** A seal believes what a readmitted witness lacks, so it must have all that was committed on its word. */
     private void checkReadmission(String witnessName, int shard, WitnessStatus status) {
         LogPoint point = witnessReplies.get(shard).getCommittedPoint(witnessName);
         verify(

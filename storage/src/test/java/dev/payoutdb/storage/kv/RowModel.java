@@ -2,6 +2,7 @@ package dev.payoutdb.storage.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.KeyValueStore.Row;
 import java.nio.charset.StandardCharsets;
@@ -27,7 +28,7 @@ final class RowModel {
     /** Each table of {@code prefixes} has up to {@code keyCount} keys, and table 'a' a twentieth of that, so that its rows change often. */
     RowModel(long seed, String prefixes, int keyCount) {
         random = new Random(seed);
-        for (char prefix : prefixes.toCharArray()) {
+        for (char prefix : Lists.charactersOf(prefixes)) {
             for (int index = 0; index < (prefix == 'a' ? keyCount / 20 : keyCount); index++) {
                 // Some keys share a long prefix, and some are a prefix of another.
                 keys.add(prefix + (random.nextBoolean() ? "run-2027-01-" : "") + createText(random.nextInt(12)));

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 /** Rows that other threads read from the store, so that the event loop finds them in memory until {@link #release}. */
 public final class ReadAhead {
     private final List<RowTable<?, ?>.Load> loads = new ArrayList<>(2);
-    private boolean released;
 
     /** As {@link #runWithPayouts}, and also with the claims of {@code claimKeys}. */
     public static void runWithRows(
@@ -54,7 +53,7 @@ public final class ReadAhead {
     }
 
     public void release() {
-        released = true;
+
         loads.forEach(RowTable.Load::release);
     }
 }
