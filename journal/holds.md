@@ -77,5 +77,6 @@ the amendment from the two files' common hold. It now also requires that the ori
 | Load | Result |
 |---|---|
 | 100,000 payouts in 1,664 runs, and the primary killed during the release, with a failure timeout of 3 s | First receipt after 1.3 s, half after 9.3 s, the last after 24.2 s: 4,129 a second. The gap had 12,832 records. Everyone was paid once, and nobody early. |
+| 276,000 runs of one payout, due at one instant on one home shard | Loading took 293 s. First receipt after 2.1 s, half after 92 s, the last after 177 s: 1,557 a second. Slow commits caused two switchovers during the release. Everyone was paid once, and nobody early. |
 
 The target of 10,000 a second for each shard is not shown, nor is the time of a failover with millions of held payouts.
