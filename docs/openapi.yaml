@@ -680,7 +680,7 @@ paths:
       tags: [approvals]
       summary: Approve the held rows of a pay run
       description: >-
-        It needs the role `approver` or `operator`, and a credential that has submitted none of the rows. The run is released at once, or at
+        It needs the role `approver` or `operator`, and a credential that has created none of the held files. The run is released at once, or at
         its release time. It is safe to repeat. Another digest than the present one gets 409, as does a cancelled run.
       parameters:
         - $ref: '#/components/parameters/PayRunId'

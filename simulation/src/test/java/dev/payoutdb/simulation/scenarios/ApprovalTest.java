@@ -219,6 +219,34 @@ class ApprovalTest extends HoldScenario {
     }
 
     @Test
+    void keepsTheOriginalOfAnAmendmentWithAUsedKey() {
+        startEmployer(1);
+        String usedKey = RUN + ":dan-v2";
+        payRows(List.of(
+                createWage("dan", 50, "5550201").createRow(Employers.toStoredId(EMPLOYER, "december"), usedKey)));
+        payRows(createEmployerRows(RUN, DAN, EVE));
+        assertThat(runClient(createClient(createAmendment(DAN, "-v2"))).countCommittedRows())
+                .isZero();
+
+        approveRun(RUN);
+
+        assertPaymentCount(1, EVE);
+        assertThat(bank.findReceipt(RUN + ":dan")).isNotNull();
+    }
+
+    @Test
+    void refusesTheKeysOfAHeldRunInAnotherRun() {
+        startEmployer(1);
+        runClient(createClient(createEmployerRows(RUN, DAN, EVE)).killAfterRows(0));
+
+        assertFindings(
+                runClient(createClient(List.of(DAN.createRow(Employers.toStoredId(EMPLOYER, "other"), RUN + ":dan")))),
+                Kind.REPEATED_WAGE);
+
+        assertPaymentCount(0, DAN);
+    }
+
+    @Test
     void refusesAnAmendmentAfterTheRelease() {
         startEmployer(1);
         payRows(createEmployerRows(RUN, DAN, EVE));

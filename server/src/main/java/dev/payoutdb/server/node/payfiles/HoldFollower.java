@@ -64,10 +64,10 @@ public final class HoldFollower implements StateListener {
     }
 
     private void startPollers() {
-        for (List<IndexEntry> next = state.tables.holds.scan(0, 1); !next.isEmpty(); ) {
+        for (List<IndexEntry> next = state.scanHolds(0, 1); !next.isEmpty(); ) {
             int homeShard = HoldIds.getHomeShard(next.getFirst().position());
             getPoller(homeShard);
-            next = state.tables.holds.scan(HoldIds.getBase(homeShard + 1), 1);
+            next = state.scanHolds(HoldIds.getBase(homeShard + 1), 1);
         }
     }
 
@@ -93,7 +93,7 @@ public final class HoldFollower implements StateListener {
     /** The shard may refuse or defer the cancellation, so it asks again while a payout stays held. */
     private void cancelRun(HoldQuery.Question question, Attribution requester) {
         scope.schedule(CANCELLATION_RETRY_MS, () -> {
-            if (state.tables.holds.find(question.getHoldId()) != null) {
+            if (state.findHoldRunId(question.getHoldId()) != null) {
                 addQuestion(question.getHoldId());
             }
         });
@@ -125,7 +125,7 @@ public final class HoldFollower implements StateListener {
         }
 
         private List<IndexEntry> scanHolds(long afterId, int limit) {
-            return state.tables.holds.scan(afterId, limit).stream()
+            return state.scanHolds(afterId, limit).stream()
                     .filter(hold -> HoldIds.getHomeShard(hold.position()) == homeShard)
                     .toList();
         }
@@ -164,7 +164,7 @@ public final class HoldFollower implements StateListener {
         private void takeQuestions(LongLinkedOpenHashSet holdIds, HoldQuery.Builder query) {
             while (!holdIds.isEmpty() && query.getQuestionsCount() < MAX_QUESTIONS) {
                 long holdId = holdIds.removeFirstLong();
-                String payRunId = state.tables.holds.find(holdId);
+                String payRunId = state.findHoldRunId(holdId);
                 if (payRunId != null) {
                     query.addQuestions(
                             HoldQuery.Question.newBuilder().setHoldId(holdId).setPayRunId(payRunId));
@@ -196,7 +196,7 @@ public final class HoldFollower implements StateListener {
 
         private void addHints(List<Long> endedIds, LongLinkedOpenHashSet holdIds) {
             for (long holdId : endedIds) {
-                if (state.tables.holds.find(holdId) != null) {
+                if (state.findHoldRunId(holdId) != null) {
                     holdIds.add(holdId);
                 }
             }

@@ -209,13 +209,24 @@ final class RowCheck {
                         && hold.getOpenIdsList().contains(book.getHold(other).getId()))
                 .findFirst()
                 .orElse(null);
-        if (held == null) {
+        // A row with a used key can get no payout, so it must not cancel the original.
+        if (held == null
+                || index.readManifest(row.getIdempotencyKey()).live().stream().anyMatch(book::isAdmitted)) {
             return;
         }
         amended = held.toBuilder().setHold(book.getHold(held)).build();
         if (hold.getAmendedKeysList().contains(row.getReplaces())) {
             addFinding(Kind.TOO_LATE, held, payRunId, "Another row has amended it. Put that row's key into replaces.");
         }
+    }
+
+    private boolean isHeld(WageClaim other) {
+        long holdId = book.getHold(other).getId();
+        if (holdId == 0) {
+            return false;
+        }
+        StoredRunHold hold = home.holds().getBook().getHold(book.getPayRunId(other));
+        return !hold.hasCancelledBy() && hold.getOpenIdsList().contains(holdId);
     }
 
     private void setOriginal(WageClaim stopped, String payRunId) {
@@ -376,6 +387,12 @@ final class RowCheck {
                             .toList());
         }
         String payRunId = getDeclaration().getPayRunId();
+        // Unless the key has a payout already, this row would be sent without the other run's date and approval.
+        addCollision(
+                Kind.REPEATED_WAGE,
+                sameKeyClaims.stream()
+                        .filter(other -> !book.getPayRunId(other).equals(payRunId) && isHeld(other))
+                        .toList());
         if (attempt.getFile().getOrigin() == Origin.DECLARED && !payRunId.isEmpty()) {
             addCollision(
                     Kind.REASSIGNED_KEY,

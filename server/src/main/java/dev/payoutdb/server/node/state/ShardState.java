@@ -438,6 +438,16 @@ public final class ShardState implements StateView {
         return tables.pending.scan(afterPosition, limit);
     }
 
+    /** Returns the holds after {@code afterId} that have a held payout here. An entry's position is the hold's ID. */
+    public List<IndexEntry> scanHolds(long afterId, int limit) {
+        return tables.holds.scan(afterId, limit);
+    }
+
+    /** Returns the pay run of {@code holdId}, if that hold has a held payout here. */
+    public @Nullable String findHoldRunId(long holdId) {
+        return tables.holds.find(holdId);
+    }
+
     /** Returns whether {@code payout} is pending, and its hold keeps it out of the outbox. */
     public boolean isHeld(StoredPayoutOrBuilder payout) {
         return tables.header.getHeldCount() > 0
