@@ -80,3 +80,8 @@ the amendment from the two files' common hold. It now also requires that the ori
 | 276,000 runs of one payout, due at one instant on one home shard | Loading took 293 s. First receipt after 2.1 s, half after 92 s, the last after 177 s: 1,557 a second. Slow commits caused two switchovers during the release. Everyone was paid once, and nobody early. |
 
 The target of 10,000 a second for each shard is not shown, nor is the time of a failover with millions of held payouts.
+
+## Used keys
+
+Tests by a model found two more holes. A rerun of a killed client under another run's ID paid the held keys at once, because a row with the same key was exempt from the comparison. It is now a finding while the key has no payout.
+An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so both holes remain for those.

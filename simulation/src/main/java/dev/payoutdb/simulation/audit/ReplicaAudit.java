@@ -80,12 +80,12 @@ final class ReplicaAudit {
 
     private static void verifyIndexes(String nodeName, ShardState state, ShardListing listing) {
         List<String> pendingKeys = findKeys(listing, PayoutState.PENDING);
-        verifyEqual(
-                nodeName,
-                state.scanPendingOrHeld(0, Integer.MAX_VALUE).stream()
-                        .map(IndexEntry::idempotencyKey)
-                        .toList(),
-                pendingKeys);
+        List<IndexEntry> indexed = new ArrayList<>(state.scanPendingOrHeld(0, Integer.MAX_VALUE));
+        // A merged page ends with the shorter index, so only an empty page marks the end.
+        for (List<IndexEntry> page = indexed; !page.isEmpty(); indexed.addAll(page)) {
+            page = state.scanPendingOrHeld(indexed.getLast().position(), Integer.MAX_VALUE);
+        }
+        verifyEqual(nodeName, indexed.stream().map(IndexEntry::idempotencyKey).toList(), pendingKeys);
         long heldCount =
                 listing.payouts().stream().filter(StoredPayout::getIsHeld).count();
         verifyEqual(nodeName, state.getHeader().getHeldCount(), heldCount);
