@@ -4,12 +4,12 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
-import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.RowListener;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Records the row changes of one node with the committed chunks that caused them, so a discarded chunk's changes are discarded too. */
-public final class PayoutChangeObserver implements StateListener {
+public final class PayoutChangeObserver implements RowListener {
     private record Observation(LogPoint point, PayoutChange change) {}
 
     private final ShardHistory history;

@@ -5,8 +5,8 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
+import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.protocol.Scope;
@@ -26,7 +26,7 @@ import java.util.function.ToIntFunction;
  * index, oldest first, so that a backlog needs no memory and does not delay new payouts. The payouts of rejected requests have their
  * own queue and their own batches.
  */
-final class SendQueue implements StateListener {
+final class SendQueue implements RowListener {
     private static final int MAX_FRESH_ENTRIES = 50_000;
     private static final int MAX_SCANNED_ENTRIES = 5_000;
     static final int MAX_BATCH_BYTES = 1 << 20;

@@ -10,9 +10,9 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.WageQuery;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.protocol.Scope;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -29,7 +29,7 @@ import java.util.function.Consumer;
  * Asks the home shards about the holds of this shard's payouts, and acts on their verdicts. It stores no cursor: each primary asks about
  * every hold once, and again whenever a payout joins it or the home shard names it as ended. See journal/holds.md.
  */
-public final class HoldFollower implements StateListener {
+public final class HoldFollower implements RowListener {
     private static final long POLL_INTERVAL_MS = 200;
     private static final long CANCELLATION_RETRY_MS = 5_000;
     private static final int MAX_QUESTIONS = 2_000;

@@ -5,14 +5,14 @@ import dev.payoutdb.core.proto.ReadReply;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
-import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.protocol.HiddenPauseClock;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** A node's side of reading: it answers routers' queries, and proves the freshness of its state. */
-public final class ReadService implements StateListener {
+public final class ReadService implements RowListener {
     private final EventLoop loop;
     private final StateView state;
     private final ChangeStream changes;

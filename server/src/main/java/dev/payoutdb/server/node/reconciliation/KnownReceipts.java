@@ -11,7 +11,7 @@ import dev.payoutdb.core.proto.ScanFingerprints;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.protocol.ReceiptFingerprint;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -23,7 +23,7 @@ import java.util.function.LongConsumer;
  * The fingerprints of the receipts and claims that this primary has recently applied. An entry of the bank's log that has them
  * repeats what the rows say, so it needs no row. Any other entry is verified as usual. See journal/scan-fingerprints.md.
  */
-final class KnownReceipts implements StateListener {
+final class KnownReceipts implements RowListener {
     private static final int MAX_IRREGULAR_KEY_COUNT = 100_000;
 
     /** Two generations cover a backlog of a minute, and each of the three reads of a receipt. */

@@ -66,6 +66,7 @@ public final class ShardState implements StateView {
     private final String clusterId;
     private final int shard;
     private final List<StateListener> listeners = new ArrayList<>();
+    private final List<RowListener> rowListeners = new ArrayList<>();
     private boolean reloading;
     private Configuration configuration = new Configuration(StoredConfiguration.getDefaultInstance());
 
@@ -144,10 +145,20 @@ public final class ShardState implements StateView {
 
     public void addListener(StateListener listener) {
         listeners.add(listener);
+        if (listener instanceof RowListener rowListener) {
+            rowListeners.add(rowListener);
+        }
     }
 
     public void removeListener(StateListener listener) {
         listeners.remove(listener);
+        if (listener instanceof RowListener rowListener) {
+            rowListeners.remove(rowListener);
+        }
+    }
+
+    public List<RowListener> getRowListeners() {
+        return rowListeners;
     }
 
     public List<StateListener> getListeners() {

@@ -22,8 +22,8 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.commit.UnappliedOrders;
 import dev.payoutdb.server.node.commit.UnappliedPayout;
 import dev.payoutdb.server.node.state.ReplacementRules;
+import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Appends claims and payouts. It remembers those that are not applied yet, so that no key ever gets a second one. */
-public final class PayoutAppender implements StateListener {
+public final class PayoutAppender implements RowListener {
 
     /** The account that owns a key, once {@code position} is applied. {@code position} is 0 if it already is. */
     public record Claim(String accountId, long position) {}

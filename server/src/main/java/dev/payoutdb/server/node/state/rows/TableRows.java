@@ -17,6 +17,7 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
 import dev.payoutdb.server.node.state.StateTables;
@@ -205,7 +206,7 @@ public final class TableRows implements ShardRows {
     }
 
     private void notifyListeners(StoredPayoutOrBuilder payout, RecordStamp stamp) {
-        for (StateListener listener : state.getListeners()) {
+        for (RowListener listener : state.getRowListeners()) {
             listener.onPayoutChanged(payout, stamp.position());
         }
     }
@@ -260,7 +261,7 @@ public final class TableRows implements ShardRows {
     @Override
     public void insertClaim(String idempotencyKey, String accountId, RecordStamp stamp) {
         state.tables.claims.addPacked(idempotencyKey, accountId);
-        for (StateListener listener : state.getListeners()) {
+        for (RowListener listener : state.getRowListeners()) {
             listener.onClaimAdded(idempotencyKey, accountId, stamp.position());
         }
     }
