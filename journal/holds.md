@@ -85,3 +85,4 @@ The target of 10,000 a second for each shard is not shown, nor is the time of a 
 
 Tests by a model found two more holes. A rerun of a killed client under another run's ID paid the held keys at once, because a row with the same key was exempt from the comparison. It is now a finding while the key has no payout.
 An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so both holes remain for those.
+An amendment of a row without a payout had the same effect, so it now amends nothing either.

@@ -22,9 +22,7 @@ import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -66,7 +64,6 @@ public final class PaydayWorkload {
     private final HoldAudit audit;
     private final Approver approver;
     private final List<Run> runs = new ArrayList<>();
-    private final Set<PayFile> admittedFiles = new HashSet<>();
     /** An amendment is an order like a cancellation, which holds after a loss of records only if its user repeats it. */
     private boolean losesRecords;
 
@@ -185,9 +182,8 @@ public final class PaydayWorkload {
                         .setReplaces(original.getIdempotencyKey())
                         .build()));
         cancellations.allowCancellation(original.getIdempotencyKey());
-        // A file that overtakes its original's file amends nothing, and its payout is refused.
-        boolean followsOriginal = admittedFiles.contains(run.files.getFirst())
-                || cluster.getMonitor().findPayout(original.getIdempotencyKey()) != null;
+        // A file that overtakes its original's payout amends nothing, and its payout is refused.
+        boolean followsOriginal = cluster.getMonitor().findPayout(original.getIdempotencyKey()) != null;
         sendFile(file, outcome -> {
             if (outcome.isAdmitted()
                     && (followsOriginal || outcome.countCommittedRows() > 0)
@@ -216,12 +212,7 @@ public final class PaydayWorkload {
             int fileRowCount = file.rows().size();
             createClient(file)
                     .killAfterRows(random.drawChance(0.3) ? random.nextInt(fileRowCount) : fileRowCount)
-                    .payFile(outcome -> {
-                        if (outcome.isAdmitted()) {
-                            admittedFiles.add(file);
-                        }
-                        onComplete.accept(outcome);
-                    });
+                    .payFile(onComplete);
         }
     }
 

@@ -225,8 +225,8 @@ class ApprovalTest extends HoldScenario {
         payRows(List.of(
                 createWage("dan", 50, "5550201").createRow(Employers.toStoredId(EMPLOYER, "december"), usedKey)));
         payRows(createEmployerRows(RUN, DAN, EVE));
-        assertThat(runClient(createClient(createAmendment(DAN, "-v2"))).countCommittedRows())
-                .isZero();
+        this.<Object>awaitResult(
+                onResults -> createSession().submitFileRows(createAmendment(DAN, "-v2"), false, onResults::accept));
 
         approveRun(RUN);
 
@@ -244,6 +244,19 @@ class ApprovalTest extends HoldScenario {
                 Kind.REPEATED_WAGE);
 
         assertPaymentCount(0, DAN);
+    }
+
+    @Test
+    void keepsAnUnsubmittedOriginalOfARefusedAmendment() {
+        startEmployer(1);
+        runClient(createClient(createEmployerRows(RUN, DAN, EVE)).killAfterRows(0));
+        assertThat(runClient(createClient(createAmendment(DAN, "-v2"))).countCommittedRows())
+                .isZero();
+        payRows(createEmployerRows(RUN, DAN, EVE));
+
+        approveRun(RUN);
+
+        assertPaymentCount(1, DAN, EVE);
     }
 
     @Test

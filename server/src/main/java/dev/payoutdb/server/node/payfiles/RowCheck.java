@@ -157,7 +157,7 @@ final class RowCheck {
             // The account's shard refuses an invalid replacement by itself.
             chainKeys.add(row.getReplaces());
             boolean isValid = result.getFound() && result.getRefusal().isEmpty();
-            if (!result.getFound() || chain.getLast().hasHold()) {
+            if (result.getFound() && chain.getLast().hasHold()) {
                 findAmendedRow();
             }
             claim = claim.toBuilder()
@@ -200,7 +200,7 @@ final class RowCheck {
         }
     }
 
-    /** A row that replaces a held one of its run amends it, whether or not that one has a payout yet. */
+    /** A row that replaces a held one of its run amends it. That one must have a payout, or this row would be refused. */
     private void findAmendedRow() {
         String payRunId = getDeclaration().getPayRunId();
         StoredRunHold hold = home.holds().getBook().getHold(payRunId, book.getRun(payRunId));
