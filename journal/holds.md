@@ -79,10 +79,11 @@ the amendment from the two files' common hold. It now also requires that the ori
 | 100,000 payouts in 1,664 runs, and the primary killed during the release, with a failure timeout of 3 s | First receipt after 1.3 s, half after 9.3 s, the last after 24.2 s: 4,129 a second. The gap had 12,832 records. Everyone was paid once, and nobody early. |
 | 276,000 runs of one payout, due at one instant on one home shard | Loading took 293 s. First receipt after 2.1 s, half after 92 s, the last after 177 s: 1,557 a second. Slow commits caused two switchovers during the release. Everyone was paid once, and nobody early. |
 
-The target of 10,000 a second for each shard is not shown, nor is the time of a failover with millions of held payouts.
+On a separate machine, beside one other benchmark, a single run of 300,000 payouts in 4,850 runs on 3 shards reached 10,544 a second for each shard, including a failover with a gap of 7,688. The first receipt came after 1.1 s, and the last after 9.5 s.
+The time of a failover with millions of held payouts is not measured.
 
 ## Used keys
 
 Tests by a model found two more holes. A rerun of a killed client under another run's ID paid the held keys at once, because a row with the same key was exempt from the comparison. It is now a finding while the key has no payout.
-An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so both holes remain for those.
+An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so both holes remain for those, unless the amendment's key is of its own account, whose shard is asked anyway.
 An amendment of a row without a payout had the same effect, so it now amends nothing either.

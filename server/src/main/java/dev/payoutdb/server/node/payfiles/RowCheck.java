@@ -157,7 +157,9 @@ final class RowCheck {
             // The account's shard refuses an invalid replacement by itself.
             chainKeys.add(row.getReplaces());
             boolean isValid = result.getFound() && result.getRefusal().isEmpty();
-            if (result.getFound() && chain.getLast().hasHold()) {
+            boolean isKeyUsed =
+                    result.hasStoredReplaces() && !result.getStoredReplaces().equals(row.getReplaces());
+            if (result.getFound() && chain.getLast().hasHold() && !isKeyUsed) {
                 findAmendedRow();
             }
             claim = claim.toBuilder()
