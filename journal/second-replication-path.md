@@ -39,17 +39,39 @@ whole time of the cut, although nothing is left to copy or apply. Passing the co
   scenario found it. The path now needs a last record with an epoch ID.
 - **The first draft fsynced the replay point, and then stored the chunks.** A confirmation in between can clear that replay point. Chunks are now stored with it, and committed after the fsync. This was found by reading.
 - **A witness counted as hearing the primary for a quarter of the failure timeout.** With a long timeout, a follower stayed that long with a witness that was cut off. The limit is now three heartbeats.
-- **Twelve scenarios assumed that only nodes replicate,** for example that a lagging follower needs a snapshot. They now block the second path, with their assertions unchanged.
+- **Twelve scenarios assumed that only nodes replicate,** for example that a lagging follower needs a snapshot. Ten still block the second path, with their assertions unchanged.
+
+## Its rate
+
+Three of those twelve scenarios had failed at their limits, and not in their set-up. Two showed defects.
+
+**A standby whose replies were held got the same records ten times,** because each timeout asked the next witness for them. A witness now gets a probe without chunks first, as the primary does after a timeout.
+That costs one round trip for each change of the source.
+
+**A catch-up from a witness was not [paced](catch-up-pacing.md).**
+
+| Option | Verdict |
+|---|---|
+| The witness paces | Rejected. It does not know what the primary delivers, so the two rates would add up. |
+| No fetch from a witness while the primary's stream makes progress | Rejected. A stream that is slower than the log's growth makes progress too. |
+| **The follower paces, and counts the chunks of both paths** | Chosen. Announcements carry the position and the payout count, so it computes the primary's minimum rate with the same code. A witness only fills up to that rate. |
+
+The follower knows no commit times, so this rate does not rise. A follower that hears no primary is not paced: it has no current rate, and what it lacks may become a gap. A failover's copy uses other requests, and has no limit.
+
+**A switchover held writes for 750 to 875 ms instead of at most 700,** with every reply to a fetch delayed by 400 ms. We suspected that the two paths overtook each other. A trace showed the offered end arriving on time, and the
+candidate then waiting for its own site's witness. The simulated network keeps one order for a whole link, so that witness's delayed reply also delayed its replies to the seal and to the gap's copy. The real transport has a
+connection for each of the three. So that scenario still blocks the second path, and a second one, with the same limits, delays only the replication connections. Two changes of the product were rejected. Stopping the path
+at an offer would fail a switchover whose stream is stalled. Ordering every simulated link by connection would change the history of every seed.
 
 ## Costs
 
 - Only a primary lets a follower trim, so its journal and index grow during a cut. The path stops at a million index entries, or at half of the disk.
-- The primary [paces](catch-up-pacing.md) a catch-up, and a witness does not. It serves one reply of at most 2 MiB in each turn, and other threads read and encrypt it. The effect on commits under load was not measured.
+- A witness serves one reply of at most 2 MiB in each turn, and other threads read and encrypt it. The effect on commits under load was not measured.
 - One reply is in flight, so the third site delivers at most about 30 MB/s, or 80,000 payouts a second, by calculation.
 
 ## Results
 
-In the simulation the standby has each payout within 1 s of its acknowledgement, with the regions cut or only the stream stalled. Five mutants of the rules above are caught.
+In the simulation the standby has each payout within 1 s of its acknowledgement, with the regions cut or only the stream stalled. Seven mutants of the rules above are caught.
 
 On real processes, `FalseFailoverIT` cuts the regions, waits for the standby to reach the primary's position, destroys east, and finds the payroll in the ledger. One more run had 2,000 payouts a second on a shared machine, at a load
 average near 100, and kept every promise. It compared the two nodes' gauges, which are refreshed only once a second. The lag was at most 0.5 s before the cut, and 1.6 s in the 18 s after it, with a median of 0.08 s. That run had a

@@ -340,9 +340,9 @@ Ten scenarios and one shared set-up gained `blockSecondPath()`. The model ran th
 
 | Test | Without the filter | Verdict |
 |---|---|---|
-| `SwitchoverTest.waitsForTheOfferedEnd` | With replies delayed by 400 ms, writes are held for 750 to 773 ms. The limit is 700 ms. | **Weaker, and not restored.** The product exceeds the limit. The cause was not traced. |
-| `ReplicationRateTest.sendsNoSecondCopy*` | A standby whose replies are held gets the same records ten times, nine of them from witnesses. | **Weaker, and not restored.** The limit of one copy now holds only for the primary. A congested link gets more traffic than before. |
-| `ReplicationRateTest.pacesALaggingFollower*` | The standby lacks 1 payout instead of at least 150. | **Weaker, and not restored.** `catch_up_records_per_second` does not limit a witness, as the manual now says. |
+| `SwitchoverTest.waitsForTheOfferedEnd` | With replies delayed by 400 ms, writes are held for 750 to 773 ms. The limit is 700 ms. | The filter stays, because the simulated delay also holds up the witnesses' [other connections](second-replication-path.md#its-rate). A second scenario has both paths and the same limits. |
+| `ReplicationRateTest.sendsNoSecondCopy*` | A standby whose replies are held gets the same records ten times, nine of them from witnesses. | **A defect, since fixed.** The test runs without the filter again. |
+| `ReplicationRateTest.pacesALaggingFollower*` | The standby lacks 1 payout instead of at least 150. | **A defect, since fixed.** The test runs without the filter again. |
 | `CatchUpTest.stopsAtTheFirstChunkWithoutBodies` | The next ledger lists a payout that the standby had. | Changed behavior: a witness's chunks count only once the primary confirms them. The guarantees now name that case. |
 | `ReadConsistencyTest` (two), `FencingTest`, `JournalRepairTest`, `ReconciliationSourceTest`, `StateRepairTest` | The follower does not lag, so the state under test does not arise. The one read that succeeds has its body. | The set-up needs the filter, and no assertion changed. |
 

@@ -504,10 +504,14 @@ final class WitnessShard {
         }
         // A chunk without bodies would look sendable on the follower, and only an epoch start can mark its payouts.
         long endPosition = log.findEndOfWholeChunks(afterPosition, committedPosition);
-        int maxBytes = Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2);
-        reply.addAllChunks(log.read(afterPosition, endPosition, maxBytes));
+        boolean isProbe = fetch.getMaxBytes() == 0;
+        if (!isProbe) {
+            int maxBytes = Math.clamp(fetch.getMaxBytes(), 1, Network.MAX_MESSAGE_BYTES / 2);
+            reply.addAllChunks(log.read(afterPosition, Math.min(endPosition, fetch.getEndPosition()), maxBytes));
+        }
         return reply.setResult(
-                reply.getChunksCount() > 0 || afterPosition == committedPosition
+                (isProbe ? endPosition > afterPosition : reply.getChunksCount() > 0)
+                                || afterPosition == committedPosition
                         ? FetchReply.Result.CHUNKS
                         : FetchReply.Result.UNAVAILABLE);
     }

@@ -23,11 +23,14 @@ public final class SimulatedNetwork {
 
     private record SlowLink(Predicate<Packet> predicate, long delayMs, double lossProbability) {}
 
+    private record SlowConnection(Predicate<Packet> predicate, long delayMs) {}
+
     private final World world;
     private final Map<String, Host> hosts = new HashMap<>();
     private final List<PacketFilter> filters = new ArrayList<>();
     private final List<Consumer<Packet>> sendObservers = new ArrayList<>();
     private final List<SlowLink> slowLinks = new ArrayList<>();
+    private final List<SlowConnection> slowConnections = new ArrayList<>();
     private NetworkNoise noise = NetworkNoise.NONE;
 
     public SimulatedNetwork(World world) {
@@ -85,7 +88,13 @@ public final class SimulatedNetwork {
         return () -> slowLinks.remove(link);
     }
 
+    /** Delays the matching packets as a separate connection does. Unlike with {@link #slowPackets}, the link's other packets pass them. */
+    public void slowConnection(Predicate<Packet> predicate, long delayMs) {
+        slowConnections.add(new SlowConnection(predicate, delayMs));
+    }
+
     public void removeAllFilters() {
+        slowConnections.clear();
         slowLinks.clear();
         List<PacketFilter> removedFilters = List.copyOf(filters);
         filters.clear();
@@ -150,6 +159,11 @@ public final class SimulatedNetwork {
             }
         }
         long delayNanos = source.lastArrivalNanos.merge(destination.name, nowNanos + linkNanos, Math::max) - nowNanos;
+        for (SlowConnection connection : slowConnections) {
+            if (connection.predicate().test(packet)) {
+                delayNanos += connection.delayMs() * Scheduler.NANOS_PER_MS;
+            }
+        }
         if (random.drawChance(noise.duplicateProbability())) {
             scheduleDelivery(delayNanos + drawExtraDelayNanos(), destination, packet);
         }

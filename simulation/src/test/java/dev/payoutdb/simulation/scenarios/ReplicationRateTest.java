@@ -15,7 +15,6 @@ class ReplicationRateTest extends Scenario {
     void sendsNoSecondCopyOfAReplyUntilTheFirstIsKnownToBeLost(long seed) {
         disableDelegatedClaims();
         start(seed);
-        blockSecondPath();
         PacketFilter replies = network.holdPackets(matchTo(standby, MessageCase.FETCH_REPLY));
         writePayouts(60);
 
@@ -32,7 +31,6 @@ class ReplicationRateTest extends Scenario {
     void pacesALaggingFollowerOnlyWhilePayoutsArrive(long seed) {
         disableDelegatedClaims();
         start(seed, new ClusterConfig().set(Setting.CATCH_UP_RECORDS_PER_SECOND, 1));
-        blockSecondPath();
         PacketFilter stall = stallReplication();
         writePayouts(200);
         stall.remove();
@@ -40,6 +38,34 @@ class ReplicationRateTest extends Scenario {
 
         assertThat(getStandbyLag()).as("payouts that the standby lacks").isBetween(150L, 199L);
         cluster.runUntil("the standby is current", 3_000, () -> getStandbyLag() == 0);
+    }
+
+    @SeededTest
+    void pacesFetchesFromAWitnessOnlyWhilePayoutsArrive(long seed) {
+        createBacklogForWitnesses(seed);
+        writePayouts(30);
+
+        assertThat(getStandbyLag()).as("payouts that the standby lacks").isBetween(150L, 199L);
+        cluster.runUntil("the standby is current", 3_000, () -> getStandbyLag() == 0);
+    }
+
+    @SeededTest
+    void doesNotPaceAFollowerThatHearsNoPrimary(long seed) {
+        createBacklogForWitnesses(seed);
+        network.dropPackets(matchTo(standby, MessageCase.PRIMARY_ANNOUNCEMENT));
+        writePayouts(30);
+
+        assertThat(getStandbyLag()).as("payouts that the standby lacks").isLessThan(15);
+    }
+
+    /** Leaves the followers 200 payouts behind, with the witnesses as their only sources. */
+    private void createBacklogForWitnesses(long seed) {
+        disableDelegatedClaims();
+        start(seed, new ClusterConfig().set(Setting.CATCH_UP_RECORDS_PER_SECOND, 1));
+        PacketFilter stall = stallReplication();
+        writePayouts(200);
+        network.dropPackets(matchFrom(firstPrimary, MessageCase.FETCH_REPLY));
+        stall.remove();
     }
 
     private long getStandbyLag() {

@@ -8,6 +8,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.ArrayList;
@@ -132,6 +133,20 @@ class SwitchoverTest extends Scenario {
         assertThat(measureWriteHoldMs(() -> operator.switchOver(0, ""), 3_000) - WEST_LATENCY_MS)
                 .isBetween(400L, 400 + MAX_HOLD_MS);
         assertSwitchedOverTo(standby);
+    }
+
+    /** A witness's replies to the seal and to the gap's copy use other connections than its replies to a fetch. */
+    @SeededTest
+    void waitsForTheOfferedEndWhileBothPathsAreSlow(long seed) {
+        start(seed, new ClusterConfig().setManualSignOff(true));
+        network.slowConnection(matchTo(standby, MessageCase.FETCH_REPLY), 400);
+        List<Packet> replies = recordPackets(matchTo(standby, MessageCase.FETCH_REPLY));
+
+        assertThat(measureWriteHoldMs(() -> operator.switchOver(0, ""), 3_000) - WEST_LATENCY_MS)
+                .isBetween(400L, 400 + MAX_HOLD_MS);
+        assertSwitchedOverTo(standby);
+        assertThat(replies)
+                .anyMatch(reply -> reply.involves(getWitness(Site.WEST).getName()));
     }
 
     @SeededTest

@@ -13,18 +13,14 @@ import java.util.function.Supplier;
  * and one that is current is not limited. See journal/catch-up-pacing.md.
  */
 final class CatchUpPacer {
-    private static final long SAMPLE_INTERVAL_MS = 1_000;
     private static final long MIN_REPLY_INTERVAL_MS = 10;
     private static final long WINDOW_MS = 200;
-
-    private record Sample(long atMs, long position, long payoutCount) {}
 
     private final ShardContext context;
     private final Supplier<CommitTimes> commitTimes;
     private final CatchUpRate rate = new CatchUpRate();
     private final Map<String, Long> repliedAtMs = new HashMap<>();
-    private Sample olderSample = new Sample(ShardContext.NEVER_MS, 0, 0);
-    private Sample newerSample = olderSample;
+    private final LogGrowth growth = new LogGrowth();
     private CommitTimes windowStartTimes = CommitTimes.NONE;
     private long windowStartMs = ShardContext.NEVER_MS;
     private long limitedAtMs = ShardContext.NEVER_MS;
@@ -39,11 +35,10 @@ final class CatchUpPacer {
         if (context.getMonotonicMs() - windowStartMs >= WINDOW_MS) {
             closeWindow();
         }
-        if (context.getMonotonicMs() - newerSample.atMs() >= SAMPLE_INTERVAL_MS) {
-            olderSample = newerSample;
-            newerSample =
-                    new Sample(context.getMonotonicMs(), context.getLog().getCommittedPosition(), getPayoutCount());
-        }
+        growth.recordSample(
+                context.getMonotonicMs(),
+                context.getLog().getCommittedPosition(),
+                context.getState().getHeader().getPayoutCount());
     }
 
     private void closeWindow() {
@@ -53,21 +48,16 @@ final class CatchUpPacer {
         if (sampleCount > 0) {
             rate.recordWindow(
                     (times.totalNanos() - windowStartTimes.totalNanos()) / 1e6 / sampleCount,
-                    windowStartMs - limitedAtMs < SAMPLE_INTERVAL_MS);
+                    windowStartMs - limitedAtMs < LogGrowth.SAMPLE_INTERVAL_MS);
         }
         windowStartTimes = times;
-    }
-
-    private long getPayoutCount() {
-        return context.getState().getHeader().getPayoutCount();
     }
 
     /** Returns the position up to which {@code follower} may be sent the log now, which is {@code afterPosition} if it must wait. */
     long grantRecords(String follower, long afterPosition) {
         long committedPosition = context.getLog().getCommittedPosition();
         long extraRecordsPerSecond = context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND);
-        if (afterPosition >= olderSample.position()
-                || getPayoutCount() == olderSample.payoutCount()
+        if (!growth.requiresPacing(afterPosition)
                 || windowStartTimes.sampleCount() == 0
                 || extraRecordsPerSecond == 0) {
             return committedPosition;
@@ -79,11 +69,9 @@ final class CatchUpPacer {
         }
         repliedAtMs.put(follower, nowMs);
         limitedAtMs = nowMs;
-        double growthPerMs =
-                (double) Math.max(0, committedPosition - olderSample.position()) / (nowMs - olderSample.atMs());
-        long creditedMs = elapsedMs > SAMPLE_INTERVAL_MS ? MIN_REPLY_INTERVAL_MS : elapsedMs;
+        long creditedMs = elapsedMs > LogGrowth.SAMPLE_INTERVAL_MS ? MIN_REPLY_INTERVAL_MS : elapsedMs;
         long recordCount =
-                (long) Math.ceil(creditedMs * (2 * growthPerMs + rate.getFactor() * extraRecordsPerSecond / 1e3));
+                (long) Math.ceil(creditedMs * growth.computeCatchUpRate(rate.getFactor() * extraRecordsPerSecond));
         return Math.min(committedPosition, afterPosition + recordCount);
     }
 }

@@ -187,6 +187,7 @@ public final class FollowerTracker {
                 .addAllQuarantinedNodes(
                         peers.stream().filter(quarantine::isQuarantined).toList())
                 .setDiskSlow(isDiskSlow.getAsBoolean())
+                .setPayoutCount(context.getState().getHeader().getPayoutCount())
                 .setBackoffMs(quarantine.getBackoffMs())
                 .setCommittedPosition(context.getLog().getCommittedPosition())
                 .setManualSignOff(context.getTopology().isManualSignOff())

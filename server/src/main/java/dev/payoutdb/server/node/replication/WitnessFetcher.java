@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PrimaryAnnouncement;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
@@ -32,6 +33,9 @@ public final class WitnessFetcher {
     /** After this long without a fetch, the nearest witness is asked first again. */
     private static final long SOURCE_LIFETIME_MS = 10_000;
 
+    /** A paced follower carries over the credit or the debt of at most this period. */
+    private static final long MAX_CREDIT_MS = 300;
+
     private static final int MIN_FETCHES_PER_PAGE = 16;
 
     /** Only a primary lets a follower trim its log, whose index takes 40 MiB of heap at this size. */
@@ -42,6 +46,7 @@ public final class WitnessFetcher {
     private final SnapshotLoader snapshotLoader;
     private final LogFetcher primaryFetcher;
     private final BooleanSupplier suspectsPrimary;
+    private final LogGrowth growth = new LogGrowth();
     private PrimaryAnnouncement announcement = PrimaryAnnouncement.getDefaultInstance();
 
     private String primarySite = "";
@@ -54,6 +59,12 @@ public final class WitnessFetcher {
     private long notBeforeMs = ShardContext.NEVER_MS;
     private boolean isFetching;
     private int maxBytes;
+
+    /** Whether the selected witness has answered the last request. Otherwise it gets a probe, which asks for no chunks. */
+    private boolean isSourceResponsive;
+
+    /** The position that a catch-up at the minimum rate would have reached. Chunks from the primary count towards it. */
+    private double pacedPosition;
 
     public WitnessFetcher(
             ShardContext context,
@@ -76,9 +87,14 @@ public final class WitnessFetcher {
     public void observeAnnouncement(String primary, PrimaryAnnouncement received) {
         if (received.getEpoch() != announcement.getEpoch()) {
             sourceIndex = 0;
+            isSourceResponsive = false;
         }
         announcement = received;
         primarySite = context.getSite(primary);
+        growth.recordSample(
+                context.getMonotonicMs(),
+                received.getHealth().getCommittedPosition(),
+                received.getHealth().getPayoutCount());
         if (!isBehindTarget()) {
             targetPosition = received.getHealth().getCommittedPosition();
             targetAnnouncedAtMs = context.getMonotonicMs();
@@ -97,12 +113,32 @@ public final class WitnessFetcher {
         return context.getLog().getCommittedPosition() < targetPosition;
     }
 
+    private void advancePacedPosition() {
+        double recordsPerMs = growth.computeCatchUpRate(context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND));
+        long position = context.getLog().getCommittedPosition();
+        double maxCredit = 1 + recordsPerMs * MAX_CREDIT_MS;
+        pacedPosition =
+                Math.clamp(pacedPosition + recordsPerMs * POLL_INTERVAL_MS, position - maxCredit, position + maxCredit);
+    }
+
+    /** A follower that does not hear the primary is not paced, because what it lacks may become a failover's gap. */
+    private long computeEndPosition() {
+        boolean isPaced = context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND) > 0
+                && !suspectsPrimary.getAsBoolean()
+                && growth.requiresPacing(context.getLog().getCommittedPosition());
+        return isPaced ? (long) pacedPosition : Long.MAX_VALUE;
+    }
+
     private void fetchIfLagging() {
+        advancePacedPosition();
         boolean isLagging = suspectsPrimary.getAsBoolean()
                 || (isBehindTarget() && context.getMonotonicMs() - targetAnnouncedAtMs >= MAX_LAG_MS);
         if (isLagging && !isFetching && announcement.getEpoch() > 0 && context.getMonotonicMs() >= notBeforeMs) {
             sources = listSources();
-            sourceIndex = context.getMonotonicMs() - notBeforeMs > SOURCE_LIFETIME_MS ? 0 : sourceIndex;
+            if (context.getMonotonicMs() - notBeforeMs > SOURCE_LIFETIME_MS) {
+                sourceIndex = 0;
+                isSourceResponsive = false;
+            }
             refusalCount = 0;
             fetch();
         }
@@ -127,6 +163,11 @@ public final class WitnessFetcher {
         if (!isFetching) {
             return;
         }
+        long endPosition = computeEndPosition();
+        if (endPosition <= context.getLog().getCommittedPosition()) {
+            finishFetching();
+            return;
+        }
         if (!primaryFetcher.hasApplyCapacity()) {
             scope.schedule(LogFetcher.CAPACITY_POLL_INTERVAL_MS, this::fetch);
             return;
@@ -134,16 +175,25 @@ public final class WitnessFetcher {
         int pageBytes = context.getPageBytes();
         maxBytes =
                 Math.clamp(maxBytes, Math.ceilDiv(pageBytes, MIN_FETCHES_PER_PAGE), LogFetcher.MAX_PAGES * pageBytes);
+        boolean isProbe = !isSourceResponsive;
         Fetch.Builder fetch = Fetch.newBuilder()
                 .setCommitted(context.getCommitted())
                 .setPrimaryEpoch(announcement.getEpoch())
-                .setMaxBytes(maxBytes);
+                .setEndPosition(endPosition)
+                .setMaxBytes(isProbe ? 0 : maxBytes);
         long sentAtMs = context.getMonotonicMs();
         scope.request(
                 sources.get(sourceIndex % sources.size()),
                 context.createMessage().setFetch(fetch),
                 REPLY_TIMEOUT_MS,
-                reply -> receiveReply(reply, context.getMonotonicMs() - sentAtMs),
+                reply -> {
+                    if (isProbe && reply.getFetchReply().getResult() == FetchReply.Result.CHUNKS) {
+                        isSourceResponsive = true;
+                        fetch();
+                    } else {
+                        receiveReply(reply, context.getMonotonicMs() - sentAtMs);
+                    }
+                },
                 () -> {
                     maxBytes = 0;
                     selectNextSource();
@@ -193,6 +243,7 @@ public final class WitnessFetcher {
     }
 
     private void selectNextSource() {
+        isSourceResponsive = false;
         sourceIndex = (sourceIndex + 1) % sources.size();
         if (++refusalCount == sources.size()) {
             finishFetching();
