@@ -2427,7 +2427,7 @@ components:
             The size of the gap ledger if the primary died now, by the standby's last report. The standby may have more by now.
             Null until a new primary has that report.
         write_blocker:
-          description: Why the shard's state permits no new payout, or null.
+          description: Why the shard permits no new payout, or null.
           oneOf: [{$ref: '#/components/schemas/Blocker'}, {type: 'null'}]
         payout_count: {$ref: '#/components/schemas/OptionalCount'}
         pending_count: {$ref: '#/components/schemas/OptionalCount', description: Without the held payouts.}

@@ -47,9 +47,29 @@ Until a shard has a claim, a payout of `default` costs one test of a flag. After
 Rows are refused one by one. Refusing the request would let two half-paid reruns block each other forever.
 
 I first left the claims out of the rebuild, and called that a double mishap. But after a restore every file is run again, by an operator whose credential can name any employer.
-A shard now reads the lost claims from the payouts since its last surviving record. Payouts of `default` do not wait for that, which leaves a few seconds open. That is a known issue.
+A shard now reads the lost claims from the payouts since its last surviving record. That is a known issue.
 
 Equal account IDs share a shard, so employers that all number their workers from 1 load a few shards with claims. That is not measured.
+
+## Two gaps in the payment claims
+
+**Unsubmitted rows had no claim.** A model that tested the feature killed `pay` of a held run, and repeated it without `--employer`. 99 of 100 rows were paid unapproved, and a correction paid them again.
+
+| Option | Result |
+|---|---|
+| The router claims each uploaded page | A dry run would have to say so at its declaration, which changes the API. A refused file would own its rows. |
+| The home shard claims after the admission | Payouts could be stored before the claims are complete, and a failover would have to resume them. |
+| **The seal claims between its verdict and the admission** | Chosen. A dry run and a file with findings never get there, and a failover restarts the seal as before. |
+
+The seal sends 4,000 rows in each round trip, so 1.5 million rows take 375 of them, with constant memory. That is computed, not measured. The router still claims what it submits, which is how a row gets its conflict.
+The price is that an employer's file is not admitted while the shard of one of its claims is down. Before, only those rows failed. A seal that fails while it claims keeps the claims made so far.
+
+Two cases remain, as a known issue. The files of `default` claim nothing, because every file of an existing cluster would then need all shards. And the rebuild reads claims only from payouts, not from the homes' files.
+
+**Payouts of `default` did not wait for the rebuild.** With its scans dropped for 3 s, 5 of 10 paid wages were accepted again. The primary now refuses new keys until the rebuild ends, and the router resends them.
+It decides from the stored epoch of the last rebuild, not from a flag that a queued task sets, so an ordinary failover waits for nothing.
+My first version read that epoch only after the reconciliation, which delayed the held writes of every failover. `WriteRouteTest` caught it.
+A cluster with only `default` waits too, because a shard cannot know that the lost records added no employer.
 
 ## Listing a day's runs
 

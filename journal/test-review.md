@@ -380,4 +380,4 @@ A limit stands only if two histories with equal evidence need different answers,
 | A full witness, if a forced failover knows no commit position | **Not proven.** The wait follows from taking a witness's base for committed, and from not storing that position. Both are choices, and the records have two other copies. |
 | [A rerun under `default` during the rebuild of payment claims](employers.md) | **Not proven.** The guarantees listed it as a residual risk, but waiting for the rebuild would prevent it. With the rebuild's scans dropped for 3 s after a restore, 5 of 10 paid wages were accepted again. |
 
-The last three are known issues, each with a test that is expected to fail.
+The two waits for a full witness are known issues, each with a test that is expected to fail. The rerun is [fixed](employers.md#two-gaps-in-the-payment-claims).

@@ -30,7 +30,7 @@ public final class Blockers {
                 "The provider's receipt log has not been read since the operator's confirmation.";
             case CLAIM_REBUILD_PENDING -> "The key claims are not rebuilt from all shards yet.";
             case FILE_REBUILD_PENDING ->
-                "After a restore, a forced failover or an upgrade, the home shard first reads the recent payouts of every shard.";
+                "After a restore, a forced failover or an upgrade, the shard first reads the recent payouts of every shard.";
             case SIGN_OFF_PENDING -> "A gap ledger is not signed off.";
             case OUTBOX_PAUSED -> "An operator has paused the outbox.";
         };

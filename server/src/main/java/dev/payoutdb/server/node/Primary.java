@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
+import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FollowerReport;
@@ -165,7 +166,7 @@ final class Primary implements NodeRole, WitnessRetention {
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
         payFiles = new PayFileService(context, scope, commitLog, appender, switchover::isDraining);
-        writes.setPaymentCheck(payFiles::isClaimedByOther);
+        writes.setPaymentCheck(payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther);
         wages = new WageServer(context, scope, commitLog, writes);
         holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
         actions = new OperatorActions(state, commitLog);
@@ -330,6 +331,8 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIf(isCommitting(), () -> {
                     if (envelope.getWageQuery().hasHolds()) {
                         payFiles.receiveHoldQuery(peer, envelope);
+                    } else if (envelope.getWageQuery().hasClaimPayments()) {
+                        payFiles.receiveClaimQuery(peer, envelope);
                     } else {
                         wages.receiveQuery(peer, envelope);
                     }
@@ -560,6 +563,9 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setOldestDueAgeMs(outbox.getOldestDueAgeMs())
                 .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
                 .setPauseAgeMs(context.stateMachine().getPauseAgeMs());
+        if (isActive() && !payFiles.hasAllPaymentClaims()) {
+            status.setWriteBlocker(Blocker.FILE_REBUILD_PENDING);
+        }
         state.findBlocker(ShardOperation.WRITE_NEW_KEY).ifPresent(status::setWriteBlocker);
         findWriteRefusal().map(WriteRefusal::toCondition).ifPresent(status::setWriteRefusal);
         quorum.getLinks().forEach(link -> status.addWitnesses(link.getHealth()));

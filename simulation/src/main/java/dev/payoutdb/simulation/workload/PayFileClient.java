@@ -178,6 +178,9 @@ public final class PayFileClient {
     }
 
     public void sealAndSubmit(Consumer<Outcome> onComplete) {
+        if (!seal.getDryRun()) {
+            file.rows().forEach(row -> clients.writes.recordSealedRow(row.request()));
+        }
         send(PayFileRequest.newBuilder().setSeal(seal), onComplete, reply -> {
             clients.cluster
                     .getWorld()

@@ -20,9 +20,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Every write that a client has sent, and its answer. It checks both the answers and the log against that. */
 public final class WriteHistory {
@@ -32,6 +34,9 @@ public final class WriteHistory {
     private final Map<String, PayoutRequest> acknowledgedRequests = new LinkedHashMap<>();
     private final Set<String> createdKeys = new HashSet<>();
     private final List<PayoutRequest> firstRequests = new ArrayList<>();
+
+    /** The rows of the files that were sent to a seal, which may claim their payments before any is submitted. */
+    private final Set<PayoutRequest> sealedRows = new LinkedHashSet<>();
 
     /** One item of one request. */
     static final class Attempt {
@@ -87,6 +92,12 @@ public final class WriteHistory {
         return attempts.getLast();
     }
 
+    void recordSealedRow(PayoutRequest request) {
+        if (!Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)) {
+            sealedRows.add(request);
+        }
+    }
+
     void recordSuccess(Attempt attempt, WrittenPayout written) {
         String key = attempt.request.getIdempotencyKey();
         verify(
@@ -132,12 +143,13 @@ public final class WriteHistory {
 
     private boolean isSentUnderOtherEmployer(PayoutRequest request) {
         String key = request.getIdempotencyKey();
-        return attemptsByKey.entrySet().stream()
-                .filter(other -> !other.getKey().equals(key)
-                        && Employers.toLocalId(other.getKey()).equals(Employers.toLocalId(key)))
-                .flatMap(other -> other.getValue().stream())
-                .anyMatch(other -> other.request.getAmountMinor() == request.getAmountMinor()
-                        && other.request.getDestination().equals(request.getDestination()));
+        return Stream.concat(
+                        sealedRows.stream(),
+                        attemptsByKey.values().stream().flatMap(List::stream).map(attempt -> attempt.request))
+                .filter(other -> !other.getIdempotencyKey().equals(key)
+                        && Employers.toLocalId(other.getIdempotencyKey()).equals(Employers.toLocalId(key)))
+                .anyMatch(other -> other.getAmountMinor() == request.getAmountMinor()
+                        && other.getDestination().equals(request.getDestination()));
     }
 
     private void checkCommittedPayout(SimulatedCluster cluster, int shard, PayoutEvidence evidence) {

@@ -162,7 +162,8 @@ class ApprovalTest extends HoldScenario {
         payRows(createEmployerRows(RUN, DAN, EVE));
         approveRun(RUN);
         Wage added = createWage("gus", 500_000, "5550204");
-        PacketFilter queries = network.dropPackets(packet -> packet.envelope().hasWageQuery());
+        PacketFilter queries = network.dropPackets(packet -> packet.envelope().hasWageQuery()
+                && !packet.envelope().getWageQuery().hasClaimPayments());
 
         payRows(createEmployerRows(RUN, added));
         queries.remove();

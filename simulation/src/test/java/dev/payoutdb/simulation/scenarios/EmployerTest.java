@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayFileReply.Error.Code;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -92,6 +94,57 @@ class EmployerTest extends PayFileScenario {
         assertPaymentCount(1, ANN, BOB, CYD);
     }
 
+    @Test
+    void refusesARerunOfTheUnsubmittedRowsOfAKilledClient() {
+        startPayroll(1);
+        // The seal claims these rows in two batches.
+        Wage[] wages = createWages("w", 4_300).toArray(Wage[]::new);
+        Wage[] samples = IntStream.of(0, 1, 2, 249, 250, 3_999, 4_000, 4_001, 4_299)
+                .mapToObj(index -> wages[index])
+                .toArray(Wage[]::new);
+        PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), wages));
+        assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
+
+        assertConflicts(payAs(Employers.DEFAULT, declareRun("january"), samples));
+        assertConflicts(payAs(NEAR, declareRun("january"), samples));
+        assertPaymentCount(0, samples);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A file of the employer default claims no payment", withExceptions = AssertionError.class)
+    void refusesARerunOfTheUnsubmittedRowsOfTheDefaultEmployer() {
+        assertConflicts(computeSetUp(() -> {
+            startPayroll(1);
+            admit(declareRun("january"), ANN, BOB);
+            return payAs(FAR, declareRun("january"), ANN, BOB);
+        }));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Payment claims are rebuilt only from payouts", withExceptions = AssertionError.class)
+    void refusesARerunOfUnsubmittedRowsAfterAForcedFailover() {
+        assertConflicts(computeSetUp(() -> {
+            startLosingHomeRecords(1);
+            PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), ANN));
+            assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
+            recoverHomeShard();
+            cluster.runFor(OBSERVATION_MS);
+            return payAs(Employers.DEFAULT, declareRun("january"), ANN);
+        }));
+    }
+
+    @Test
+    void claimsNoPaymentForADryRunOrARefusedFile() {
+        startPayroll(1);
+        payAs(FAR, declareRun("first"), ANN);
+        assertFindings(payAs(FAR, declareRun("january"), ANN, BOB), Kind.REPEATED_WAGE);
+        PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), CYD));
+        assertThat(runClient(client.setDryRun()).reply().getFile().getState()).isEqualTo(State.PASSED);
+
+        assertThat(payAs(NEAR, declareRun("january"), BOB, CYD).countCommittedRows())
+                .isEqualTo(2);
+    }
+
     @SeededTest
     void paysOneOfConcurrentFilesUnderSeveralEmployers(long seed) {
         startPayroll(seed);
@@ -123,9 +176,21 @@ class EmployerTest extends PayFileScenario {
         startPayroll(1);
         cluster.getNodes(HOME_SHARD).forEach(Machine::crash);
 
-        PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), ANN, BOB));
+        PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), BOB, CYD));
 
         assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
+    }
+
+    @Test
+    void admitsNoFileWhileTheShardOfAPaymentClaimIsDown() {
+        startPayroll(1);
+        cluster.getNodes(HOME_SHARD).forEach(Machine::crash);
+
+        assertThat(payAs(FAR, declareRun("january"), ANN, BOB)
+                        .reply()
+                        .getError()
+                        .getCode())
+                .isEqualTo(Code.SHARD_UNAVAILABLE);
     }
 
     @SeededTest
@@ -158,9 +223,6 @@ class EmployerTest extends PayFileScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Payouts of the employer default do not wait for the rebuild of the payment claims",
-            withExceptions = AssertionError.class)
     void refusesARerunUnderTheDefaultEmployerDuringTheRebuildOfPaymentClaims() {
         // The file needs a wage whose payout and claim are on different shards.
         Wage[] wages = createWages("w", 10).toArray(Wage[]::new);

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.payfiles;
 
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
@@ -22,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  * concurrent seals with a common wage, at least one sees the other. The younger then waits for the older, and begins a new
  * attempt. So the oldest seal is never delayed, and seals without a common wage or run do not wait.
  *
+ * <p>The declared file of an employer other than default gets its {@link PaymentClaims} between its verdict and its admission.
+ *
  * <p>A failover ends the attempt, whose claims then count for nothing. The client's next request begins another.
  */
 final class FileSeal {
+    /** The rows whose payment claims are sent together, and share one round trip. */
+    private static final int CLAIM_BATCH_ROW_COUNT = 16 * WageClaims.PAGE_ROW_COUNT;
+
     private final Home home;
     private final PayFileBook book;
     private final long fileNumber;
@@ -226,13 +232,22 @@ final class FileSeal {
                                     next.run();
                                 }
                             }),
-                            shard -> queueStep(
-                                    1,
-                                    () -> fail(
-                                            Code.SHARD_UNAVAILABLE,
-                                            "",
-                                            "Shard %d is unavailable, and the comparison needs its payouts."
-                                                    .formatted(shard))));
+                            this::reportUnavailable);
+        }
+
+        private void reportUnavailable(int shard) {
+            queueStep(
+                    1,
+                    () -> fail(
+                            Code.SHARD_UNAVAILABLE,
+                            "",
+                            "Shard %d is unavailable, and the comparison needs its payouts.".formatted(shard)));
+        }
+
+        private boolean failIfHoldRefuses() {
+            Optional<FileHold.Refusal> refusal = hold.findRefusal();
+            refusal.ifPresent(found -> fail(found.code(), found.field(), found.message()));
+            return refusal.isPresent();
         }
 
         private void decide() {
@@ -242,9 +257,7 @@ final class FileSeal {
                 fail(Code.PRECONDITION_FAILED, "control_total", mismatch.get());
                 return;
             }
-            Optional<FileHold.Refusal> refusal = hold.findRefusal();
-            if (refusal.isPresent()) {
-                fail(refusal.get().code(), refusal.get().field(), refusal.get().message());
+            if (failIfHoldRefuses()) {
                 return;
             }
             StoredPayFile.Builder result = book.getFile(fileNumber).toBuilder();
@@ -260,15 +273,54 @@ final class FileSeal {
                 result.setState(State.REFUSED);
             } else if (isDryRun()) {
                 result.setState(State.PASSED);
+            } else if (needsPaymentClaims()) {
+                claimPayments(0, new ArrayList<>(), () -> {
+                    // The run may have been released meanwhile.
+                    if (!failIfHoldRefuses()) {
+                        admitFile(result);
+                    }
+                });
+                return;
             } else {
-                result.setState(State.ADMITTED).setReleasedAtMs(home.context().getWallClockMs());
-                book.updateRun(declared.getPayRunId(), changed -> tally.addToRun(result, changed));
-                hold.holdIfNeeded(result);
+                admitFile(result);
+                return;
             }
             finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
-            if (result.getState() == State.ADMITTED) {
-                home.cancellations().indexIfCancelled(declared.getPayRunId());
-            }
+        }
+
+        /** The router claims all rows of an implicit file, before it writes any. */
+        private boolean needsPaymentClaims() {
+            return file.getOrigin() == Origin.DECLARED
+                    && !file.getId().getEmployer().isEmpty();
+        }
+
+        /** Claims {@code batch} and the rows from {@code firstIndex}. A row that another employer has is refused when it is submitted. */
+        private void claimPayments(int firstIndex, List<WageClaim> batch, Runnable onClaimed) {
+            queueStep(WageClaims.PAGE_ROW_COUNT, () -> {
+                List<WageClaim> rows = book.getPage(fileNumber, firstIndex).getRowsList();
+                batch.addAll(rows);
+                int nextIndex = firstIndex + rows.size();
+                if (nextIndex == file.getRowCount()) {
+                    home.shards().claimPayments(batch, () -> queueStep(1, onClaimed), this::reportUnavailable);
+                } else if (batch.size() >= CLAIM_BATCH_ROW_COUNT) {
+                    home.shards()
+                            .claimPayments(
+                                    batch,
+                                    () -> claimPayments(nextIndex, new ArrayList<>(), onClaimed),
+                                    this::reportUnavailable);
+                } else {
+                    claimPayments(nextIndex, batch, onClaimed);
+                }
+            });
+        }
+
+        private void admitFile(StoredPayFile.Builder result) {
+            String payRunId = file.getDeclaration().getPayRunId();
+            result.setState(State.ADMITTED).setReleasedAtMs(home.context().getWallClockMs());
+            book.updateRun(payRunId, changed -> tally.addToRun(result, changed));
+            hold.holdIfNeeded(result);
+            finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
+            home.cancellations().indexIfCancelled(payRunId);
         }
 
         /** The rest of a run that is sent in several requests must not pass once one part has shown a repetition. */

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.payfiles;
 
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Blockers;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.WageClaims;
@@ -17,6 +18,7 @@ import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.server.node.admin.AdminResults;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -80,6 +82,11 @@ public final class PayFileService {
         return paymentClaims.isClaimedByOther(request);
     }
 
+    /** Returns false until the payment claims that a restore or a forced failover has lost are rebuilt. */
+    public boolean hasAllPaymentClaims() {
+        return paymentClaims.hasAllClaims();
+    }
+
     public void start() {
         rows.queueTask(1, () -> CancellationIndexer.resumeIndexing(homes));
         rows.queueTask(1, rebuild::startIfHome);
@@ -90,6 +97,18 @@ public final class PayFileService {
 
     public void receiveHoldQuery(String peer, Envelope envelope) {
         homes.holds.getServer().receiveQuery(peer, envelope);
+    }
+
+    /** A refusal gets no reply, so the home shard repeats its query. */
+    public void receiveClaimQuery(String peer, Envelope envelope) {
+        PayFileRequest request = PayFileRequest.newBuilder()
+                .setClaimPayments(envelope.getWageQuery().getClaimPayments())
+                .build();
+        handleRequest(request, reply -> {
+            if (reply.hasPayFile()) {
+                context.send(peer, Protos.createReply(envelope).setWageReply(WageReply.getDefaultInstance()));
+            }
+        });
     }
 
     private boolean maySeal() {

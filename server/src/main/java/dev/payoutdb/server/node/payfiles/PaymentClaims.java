@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each payment to the first employer that submits it, so that a rerun under another employer pays nothing. A payment is a key,
+ * Gives each payment to the first employer that submits it or has its file admitted, so that a rerun under another employer pays nothing. A payment is a key,
  * an account, an amount and a destination, as the employer writes them. Its claim is on the shard that would hold it as a payout of
  * the employer default, whose payouts therefore need no claim.
  */
@@ -38,6 +39,7 @@ final class PaymentClaims {
     /** Null until the first use, which follows the application of the previous epoch's tail. */
     private @Nullable Boolean hasClaims;
 
+    /** A forced epoch has a primary of its own, so this never becomes false again. */
     private boolean isRebuilt;
 
     PaymentClaims(Homes homes, CommitLog commitLog, PayoutAppender appender) {
@@ -50,7 +52,16 @@ final class PaymentClaims {
 
     /** Returns whether the shard has the claims, and the default employer's payouts, of all that may have been paid. */
     boolean mayClaim() {
-        return isRebuilt && WageServer.hasEveryPayout(state);
+        return hasAllClaims() && WageServer.hasEveryPayout(state);
+    }
+
+    /** Returns false until the claims that a data loss took are rebuilt. It waits for no task, so an ordinary failover is not delayed. */
+    boolean hasAllClaims() {
+        if (!isRebuilt && state.permits(ShardOperation.TRUST_ROWS)) {
+            long lossEpoch = state.getLedgers().getDataLossEpoch();
+            isRebuilt = lossEpoch == 0 || lossEpoch <= homes.getShardRow().getPaymentClaimsEpoch();
+        }
+        return isRebuilt;
     }
 
     /** Reads the claims that a restore or a forced failover has lost from all shards' payouts. It must run in a task of {@link HomeRows}. */
@@ -58,7 +69,6 @@ final class PaymentClaims {
         long lossEpoch = state.getLedgers().getDataLossEpoch();
         long rebuiltEpoch = homes.getShardRow().getPaymentClaimsEpoch();
         if (lossEpoch <= rebuiltEpoch) {
-            isRebuilt = true;
             return;
         }
         if (!WageServer.hasEveryPayout(state)) {
@@ -78,10 +88,7 @@ final class PaymentClaims {
                         .setWithoutRunSinceMs(sinceMs)
                         .build(),
                 wages -> wages.forEach(wage -> claimPayment(wage.getClaim())),
-                () -> {
-                    homes.updateShardRow(shard -> shard.setPaymentClaimsEpoch(lossEpoch));
-                    isRebuilt = true;
-                });
+                () -> homes.updateShardRow(shard -> shard.setPaymentClaimsEpoch(lossEpoch)));
     }
 
     /** Returns whether {@code request} is of the employer default, and another employer has claimed its payment. */

@@ -3,7 +3,10 @@ package dev.payoutdb.server.node.payfiles;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.PayFileRequest.RunRows;
+import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageQuery;
 import dev.payoutdb.core.proto.WageQuery.Lookup;
 import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
@@ -17,13 +20,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
-/** Asks the primaries of the shards about their payouts. */
+/** Asks the primaries of the shards about their payouts, and has them claim payments. */
 final class WageClient {
     private static final long RETRY_MS = 500;
     private static final long REPLY_TIMEOUT_MS = 3_000;
@@ -32,6 +34,8 @@ final class WageClient {
     private static final long LOOKUP_TIMEOUT_MS = 6_000;
 
     record Question(Lookup lookup, Consumer<WageReply.Result> onResult) {}
+
+    private record Call(int shard, WageQuery.Builder query, Consumer<WageReply> onReply) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -51,34 +55,59 @@ final class WageClient {
      */
     void lookUp(List<Question> questions, Consumer<Runnable> onAnswered, IntConsumer onUnavailable) {
         ShardMap shardMap = context.getTopology().getShardMap();
-        NavigableMap<Integer, List<Question>> unanswered = questions.stream()
+        List<Runnable> deliveries = new ArrayList<>();
+        List<Call> calls = new ArrayList<>();
+        questions.stream()
                 .collect(Collectors.groupingBy(
                         question -> question.lookup().getSubject() == Subject.MANIFEST_KEY
                                 ? shardMap.getClaimShard(question.lookup().getIdempotencyKey())
                                 : shardMap.getAccountShard(question.lookup().getAccountId()),
                         TreeMap::new,
-                        Collectors.toList()));
-        List<Runnable> deliveries = new ArrayList<>();
+                        Collectors.toList()))
+                .forEach((shard, asked) -> calls.add(new Call(
+                        shard,
+                        WageQuery.newBuilder().addAllLookups(Lists.transform(asked, Question::lookup)),
+                        reply -> deliveries.add(() -> Streams.forEachPair(
+                                asked.stream(),
+                                reply.getResultsList().stream(),
+                                (question, result) -> question.onResult().accept(result))))));
+        sendCalls(calls, () -> onAnswered.accept(() -> deliveries.forEach(Runnable::run)), onUnavailable);
+    }
+
+    /** Claims those of {@code payments} that no other employer has, and calls exactly one of the callbacks. */
+    void claimPayments(List<WageClaim> payments, Runnable onCommitted, IntConsumer onUnavailable) {
+        ShardMap shardMap = context.getTopology().getShardMap();
+        List<Call> calls = new ArrayList<>();
+        payments.stream()
+                .collect(Collectors.groupingBy(
+                        payment -> shardMap.getPaymentShard(payment.getAccountId()), TreeMap::new, Collectors.toList()))
+                .forEach((shard, ownPayments) -> Lists.partition(ownPayments, WageClaims.PAGE_ROW_COUNT)
+                        .forEach(page -> calls.add(new Call(
+                                shard,
+                                WageQuery.newBuilder()
+                                        .setClaimPayments(RunRows.newBuilder().addAllRows(page)),
+                                _ -> {}))));
+        sendCalls(calls, onCommitted, onUnavailable);
+    }
+
+    /** @param calls must not be empty */
+    private void sendCalls(List<Call> calls, Runnable onAnswered, IntConsumer onUnavailable) {
+        List<Integer> unansweredShards = new ArrayList<>(Lists.transform(calls, Call::shard));
         List<Cancellable> requests = new ArrayList<>();
         Cancellable timeout = scope.schedule(LOOKUP_TIMEOUT_MS, () -> {
             requests.forEach(Cancellable::cancel);
-            onUnavailable.accept(unanswered.firstKey());
+            onUnavailable.accept(unansweredShards.getFirst());
         });
-        new TreeMap<>(unanswered)
-                .forEach((shard, asked) -> requests.add(sendQuery(
-                        shard,
-                        WageQuery.newBuilder().addAllLookups(Lists.transform(asked, Question::lookup)),
-                        reply -> {
-                            deliveries.add(() -> Streams.forEachPair(
-                                    asked.stream(),
-                                    reply.getResultsList().stream(),
-                                    (question, result) -> question.onResult().accept(result)));
-                            unanswered.remove(shard);
-                            if (unanswered.isEmpty()) {
-                                timeout.cancel();
-                                onAnswered.accept(() -> deliveries.forEach(Runnable::run));
-                            }
-                        })));
+        for (Call call : calls) {
+            requests.add(sendQuery(call.shard(), call.query(), reply -> {
+                call.onReply().accept(reply);
+                unansweredShards.remove(Integer.valueOf(call.shard()));
+                if (unansweredShards.isEmpty()) {
+                    timeout.cancel();
+                    onAnswered.run();
+                }
+            }));
+        }
     }
 
     /** Repeats {@code query} until the shard's primary answers. */

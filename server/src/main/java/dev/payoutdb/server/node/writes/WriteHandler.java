@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public final class WriteHandler {
     private final Map<Integer, Long> appendedClaimFences = new HashMap<>();
     private final Set<String> appendedCancellations = new HashSet<>();
     private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
+    private BooleanSupplier hasAllPaymentClaims = () -> true;
     private Predicate<PayoutRequest> isClaimedByOther = _ -> false;
     private long requestCount;
     private long openRequestBytes;
@@ -85,8 +87,9 @@ public final class WriteHandler {
                 .forEach(open -> refuse(context, open.router(), open.request(), WriteStatus.OUTCOME_UNKNOWN)));
     }
 
-    /** Sets the test of whether another employer has claimed the payment of a new payout. */
-    public void setPaymentCheck(Predicate<PayoutRequest> isClaimedByOther) {
+    /** Sets the test of whether another employer has claimed the payment of a new payout, which waits for {@code hasAllPaymentClaims}. */
+    public void setPaymentCheck(BooleanSupplier hasAllPaymentClaims, Predicate<PayoutRequest> isClaimedByOther) {
+        this.hasAllPaymentClaims = hasAllPaymentClaims;
         this.isClaimedByOther = isClaimedByOther;
     }
 
@@ -102,8 +105,9 @@ public final class WriteHandler {
 
     /** After a forced failover, a restore or a start from old disks, a key without a payout may have been paid. */
     private boolean acceptsRequest(Envelope request) {
+        boolean awaitsPaymentClaims = request.hasWriteRequest() && !hasAllPaymentClaims.getAsBoolean();
         return commitLog.acceptsWrites()
-                && (state.permits(ShardOperation.WRITE_NEW_KEY)
+                && ((state.permits(ShardOperation.WRITE_NEW_KEY) && !awaitsPaymentClaims)
                         || (state.permits(ShardOperation.TRUST_ROWS) && hasOnlyExistingKeys(request)));
     }
 
