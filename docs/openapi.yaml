@@ -460,7 +460,8 @@ paths:
       summary: Upload rows of a file
       description: >-
         Requests may be concurrent and in any order. Repeat a request only unchanged. An invalid row fails the whole request with 400,
-        and `field` names it, as in `payouts[7].currency`. After the first seal, new rows get 409.
+        and `field` names it, as in `payouts[7].currency`. After the first seal, new rows get 409,
+        as does another credential than the one that declared the file.
       parameters:
         - $ref: '#/components/parameters/PayFileId'
         - $ref: '#/components/parameters/Employer'
@@ -482,7 +483,7 @@ paths:
         Compares every row with the file's other rows and with all admitted files. Findings give 409 `precondition_failed` with
         `pay_file_id`, `finding_count` and, if all of them can be confirmed, `confirmation`. A 409 without `finding_count` has another
         cause, which `field` names: `row_count`, `control_total`, or `corrects` if that run's cancellation is incomplete.
-        A refused file can be sealed again.
+        A refused file can be sealed again. Another credential than the one that declared the file gets 409.
       parameters:
         - $ref: '#/components/parameters/PayFileId'
         - $ref: '#/components/parameters/Employer'
@@ -680,7 +681,7 @@ paths:
       tags: [approvals]
       summary: Approve the held rows of a pay run
       description: >-
-        It needs the role `approver` or `operator`, and a credential that has created none of the held files. The run is released at once, or at
+        It needs the role `approver` or `operator`, and a credential that has supplied none of the held rows. The run is released at once, or at
         its release time. It is safe to repeat. Another digest than the present one gets 409, as does a cancelled run.
       parameters:
         - $ref: '#/components/parameters/PayRunId'

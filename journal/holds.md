@@ -85,5 +85,25 @@ The time of a failover with millions of held payouts is not measured.
 ## Used keys
 
 Tests by a model found two more holes. A rerun of a killed client under another run's ID paid the held keys at once, because a row with the same key was exempt from the comparison. It is now a finding while the key has no payout.
-An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so both holes remain for those, unless the amendment's key is of its own account, whose shard is asked anyway.
+An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so those need other shards.
 An amendment of a row without a payout had the same effect, so it now amends nothing either.
+
+**An amendment's key.** The account's shard knows a used key of its own account. For another account's, the seal now asks the key's claim shard in the same round trip, and only in a run with an open hold.
+It reads the claim and makes none. A claim at that point would bind the key to the account of a dry run or of a mistyped row. One after the verdict needs a second round and a restart of the seal on a conflict, and was not built.
+So another account can still take the key between the admission and the amendment's write, which is a known issue.
+
+**A held row's key.** A payout without a run never reaches the home shard, so the account's shard must know the row.
+
+| Option | Result |
+|---|---|
+| Every payout of `default` asks the home shard | A round trip and a second shard for each payout of every cluster |
+| The row gets a payment claim | That covers the amount, so the key with another amount would pass. Every payout of `default` would then read the claims. |
+| **The seal reserves the key for its account** | Chosen. It uses the payment claims' step and table. Only a payout without a run reads a reservation, and only on a shard that has one. |
+
+Each dated row costs one small row on its account's shard, which is never deleted, and the seal takes one round trip for 4,000 rows. Neither is measured.
+Implicit files reserve nothing, because one unavailable shard would then refuse all of a request's rows. The rebuild after a data loss reads only payouts, so it does not restore reservations. Both remain as a known issue.
+
+## Who supplied a row
+
+A hold recorded only the credential that declared a file, so another one could upload the rows and then approve them. Recording every uploader needs a list in each file. Refusing other credentials needs one comparison,
+and `pay` always declares its own file, so the home shard refuses their uploads and seals. Any client may still submit an admitted row, which cannot change anything that the digest covers.

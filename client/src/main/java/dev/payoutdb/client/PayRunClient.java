@@ -125,7 +125,7 @@ public final class PayRunClient {
         return executor.list(path + "/held-rows", tokens, HeldRow.class);
     }
 
-    /** Approves the rows of {@code digest}. The credential must be an approver or an operator that has submitted none of them. */
+    /** Approves the rows of {@code digest}. The credential must be an approver or an operator that has supplied none of them. */
     public Hold approvePayRun(String digest, String reason) {
         return executor.execute(
                 new ApiRequest(

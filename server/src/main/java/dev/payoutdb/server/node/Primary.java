@@ -166,7 +166,7 @@ final class Primary implements NodeRole, WitnessRetention {
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
         payFiles = new PayFileService(context, scope, commitLog, appender, switchover::isDraining);
-        writes.setPaymentCheck(payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther);
+        writes.setPaymentCheck(payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther, payFiles::isKeyReserved);
         wages = new WageServer(context, scope, commitLog, writes);
         holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
         actions = new OperatorActions(state, commitLog);

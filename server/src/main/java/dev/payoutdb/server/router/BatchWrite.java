@@ -240,6 +240,7 @@ final class BatchWrite {
             case TOKEN_LOST ->
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
             case OTHER_EMPLOYER -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.CONFLICT));
+            case RESERVED_KEY -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.RESERVED_KEY));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));
             case TOKEN_NOT_REACHED ->
                 dispatcher.futureTokens.refineRefusal(

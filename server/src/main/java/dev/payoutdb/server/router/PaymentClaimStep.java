@@ -22,6 +22,11 @@ final class PaymentClaimStep {
             "A payout with this key, account, amount and destination was submitted under another employer, so this may be a rerun under a wrong or omitted one. If it is another wage, give it another key.",
             "employer");
 
+    static final RouterError RESERVED_KEY = RouterError.create(
+            ErrorCode.IDEMPOTENCY_CONFLICT,
+            "An admitted file of a dated pay run has this key and account. Submit the payout with that pay_run_id and date. If it is another wage, give it another key.",
+            "pay_run_id");
+
     private final Environment environment;
     private final ControlClient control;
     private final WriteDispatcher writes;

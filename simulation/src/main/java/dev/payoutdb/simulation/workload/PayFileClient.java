@@ -85,6 +85,7 @@ public final class PayFileClient {
     private final PayFileRequest.Seal.Builder seal = PayFileRequest.Seal.newBuilder();
     private int pageRowCount = WageClaims.PAGE_ROW_COUNT;
     private int submittedRowCount;
+    private String credential;
     private EmployerSettings employerSettings = EmployerSettings.getDefaultInstance();
     private PayFileId fileId = PayFileId.getDefaultInstance();
 
@@ -94,6 +95,14 @@ public final class PayFileClient {
         this.file = file;
         submittedRowCount = file.rows().size();
         seal.setRowCount(submittedRowCount);
+        credential = file.declaration().getSubmittedBy();
+    }
+
+    /** Sends the later uploads and seals with {@code name}. The declaration keeps its own credential. */
+    @CanIgnoreReturnValue
+    public PayFileClient setCredential(String name) {
+        credential = name;
+        return this;
     }
 
     @CanIgnoreReturnValue
@@ -216,7 +225,9 @@ public final class PayFileClient {
         operator.sendToPrimary(
                 clients.cluster.getTopology().getShardMap().getHomeShard(getEmployer()),
                 AdminRequest.newBuilder()
-                        .setPayFile(request.setEmployer(getEmployer()).setFileId(fileId)),
+                        .setPayFile(request.setEmployer(getEmployer())
+                                .setFileId(fileId)
+                                .setSubmittedBy(credential)),
                 result -> {
                     PayFileReply reply = Results.findValue(result)
                             .map(AdminReply::getPayFile)

@@ -38,6 +38,9 @@ public final class WriteHistory {
     /** The rows of the files that were sent to a seal, which may claim their payments before any is submitted. */
     private final Set<PayoutRequest> sealedRows = new LinkedHashSet<>();
 
+    /** The keys of the dated rows that were sent to a seal, which may reserve them. */
+    private final Set<String> sealedDatedKeys = new HashSet<>();
+
     /** One item of one request. */
     static final class Attempt {
         private final PayoutRequest request;
@@ -95,6 +98,8 @@ public final class WriteHistory {
     void recordSealedRow(PayoutRequest request) {
         if (!Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)) {
             sealedRows.add(request);
+        } else if (request.hasSchedule()) {
+            sealedDatedKeys.add(request.getIdempotencyKey());
         }
     }
 
@@ -130,6 +135,7 @@ public final class WriteHistory {
             verify(
                     getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request))
                             || bank.isForeign(key)
+                            || (sealedDatedKeys.contains(key) && !attempt.request.hasSchedule())
                             || isSentUnderOtherEmployer(attempt.request),
                     "false-conflict",
                     "key=%s conflicts although only one request has used it",

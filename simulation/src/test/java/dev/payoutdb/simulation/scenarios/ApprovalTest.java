@@ -83,6 +83,30 @@ class ApprovalTest extends HoldScenario {
     }
 
     @Test
+    void refusesAnUploadFromAnotherCredentialThanTheCreator() {
+        startEmployer(1);
+
+        PayFileClient.Outcome outcome =
+                runClient(createClient(createEmployerRows(RUN, DAN, EVE)).setCredential(Approver.NAME));
+
+        assertThat(outcome.reply().getError().getMessage()).contains("Only the credential that declared");
+    }
+
+    @Test
+    void refusesASealFromAnotherCredentialThanTheCreator() {
+        startEmployer(1);
+        PayFileClient client = createClient(createEmployerRows(RUN, DAN, EVE));
+
+        PayFileClient.Outcome outcome = awaitResult(onComplete ->
+                client.uploadFile(() -> client.setCredential(Approver.NAME).sealAndSubmit(onComplete), onComplete));
+
+        assertThat(outcome.reply().getError().getMessage()).contains("Only the credential that declared");
+        assertThat(this.<PayFileClient.Outcome>awaitResult(client.setCredential("clerk")::sealAndSubmit)
+                        .isAdmitted())
+                .isTrue();
+    }
+
+    @Test
     void addsUpTheRunsOf24HoursByTheWitnessesClocks() {
         startEmployer(1);
         payRows(createEmployerRows(RUN + "-a", DAN));

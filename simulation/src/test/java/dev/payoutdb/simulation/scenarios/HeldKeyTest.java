@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -15,9 +19,7 @@ class HeldKeyTest extends HoldScenario {
     private static final long LEAD_MS = 20_000;
     private static final String USED_KEY = "bonus";
 
-    /** Amends Ann's held wage under the key of a payout of {@code keyOwner}, and waits for the release. */
-    private void amendWithUsedKey(Wage keyOwner) {
-        startPayroll(1);
+    private void payUsedKey(Wage keyOwner) {
         tryWrite(
                 createSession(),
                 keyOwner.withAmount(5)
@@ -25,43 +27,119 @@ class HeldKeyTest extends HoldScenario {
                         .createRow("", USED_KEY)
                         .request());
         awaitState(USED_KEY, PayoutState.PAID);
+    }
+
+    /** Holds Ann's wage, and returns its amendment under {@code USED_KEY}. */
+    private List<PayoutSubmission> holdAmendableWage() {
         PaySchedule friday = createSchedule(LEAD_MS);
         payAt("friday", friday, ANN);
-        PayoutSubmission amendment = changeRequest(
+        return List.of(changeRequest(
                 createRows("friday", friday, List.of(ANN)).getFirst(),
-                request -> request.setReplaces(request.getIdempotencyKey()).setIdempotencyKey(USED_KEY));
-        assertThat(runClient(createClient(List.of(amendment))).countCommittedRows())
+                request -> request.setReplaces(request.getIdempotencyKey()).setIdempotencyKey(USED_KEY)));
+    }
+
+    /** Amends Ann's held wage under the key of a payout of {@code keyOwner}, and waits for the release. */
+    private void amendWithUsedKey(long seed, Wage keyOwner) {
+        startPayroll(seed);
+        payUsedKey(keyOwner);
+        assertThat(runClient(createClient(holdAmendableWage())).countCommittedRows())
                 .isZero();
         cluster.runFor(LEAD_MS + 10_000);
     }
 
+    private Result<WrittenPayout> writeWithoutRun(Wage wage) {
+        return tryWrite(
+                createSession(), wage.createRow("", wage.deriveKey("friday")).request());
+    }
+
     @Test
     void paysTheOriginalOfAnAmendmentWithAUsedKeyOfTheSameAccount() {
-        amendWithUsedKey(ANN);
+        amendWithUsedKey(1, ANN);
+
+        assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNotNull();
+    }
+
+    @SeededTest
+    void paysTheOriginalOfAnAmendmentWithAUsedKeyOfAnotherAccount(long seed) {
+        amendWithUsedKey(seed, BOB);
 
         assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNotNull();
     }
 
     @Test
     @ExpectedToFail(
-            value = "The admission does not ask the shard of the amendment's key",
+            value = "The admission reads the key's claim, but makes none",
             withExceptions = AssertionError.class)
-    void paysTheOriginalOfAnAmendmentWithAUsedKeyOfAnotherAccount() {
-        runSetUp(() -> amendWithUsedKey(BOB));
+    void paysAnAmendedWageWhoseKeyAnotherAccountUsesAfterTheAdmission() {
+        runSetUp(() -> {
+            startPayroll(1);
+            List<PayoutSubmission> amendment = holdAmendableWage();
+            assertThat(runClient(createClient(amendment).killAfterRows(0)).isAdmitted())
+                    .isTrue();
+            tryWrite(createSession(), BOB.createRow("", USED_KEY).request());
+            runClient(createClient(amendment));
+            cluster.runFor(LEAD_MS + 10_000);
+        });
+
+        assertPaymentCount(1, ANN);
+    }
+
+    @SeededTest
+    void refusesTheKeyOfAHeldRowInAPayoutWithoutARun(long seed) {
+        startPayroll(seed);
+        List<PayoutSubmission> rows = createRows("friday", createSchedule(DAY_MS), List.of(ANN, BOB));
+        assertThat(runClient(createClient(rows).killAfterRows(0)).isAdmitted()).isTrue();
+
+        assertError(writeWithoutRun(ANN), ErrorCode.IDEMPOTENCY_CONFLICT);
+        assertError(writeWithoutRun(BOB.withAmount(5)), ErrorCode.IDEMPOTENCY_CONFLICT);
+
+        payRows(rows);
+        assertPaymentCount(0, ANN, BOB);
+        advanceAllClocks(DAY_MS);
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    /** No shard has a claim or a payout of the key yet, so only the home shard knows it. */
+    @Test
+    void paysTheOriginalOfAnAmendmentWithTheKeyOfAnUnsubmittedRow() {
+        startPayroll(1);
+        List<PayoutSubmission> bonus = List.of(BOB.createRow("bonuses", USED_KEY));
+        assertThat(runClient(createClient(bonus).killAfterRows(0)).isAdmitted()).isTrue();
+
+        List<PayoutSubmission> amendment = holdAmendableWage();
+        this.<List<Result<WrittenPayout>>>awaitResult(
+                onResults -> createSession().submitFileRows(amendment, false, onResults));
+        payRows(bonus);
+        cluster.runFor(LEAD_MS + 10_000);
 
         assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNotNull();
+        assertPaymentCount(1, ANN, BOB);
     }
 
     @Test
-    @ExpectedToFail(value = "A payout without a run bypasses the home shard", withExceptions = AssertionError.class)
-    void refusesTheKeyOfAHeldRowInAPayoutWithoutARun() {
+    void reservesNoKeyInADryRun() {
+        startPayroll(1);
+        runClient(createClient(createRows("friday", createSchedule(DAY_MS), List.of(ANN)))
+                .setDryRun());
+
+        writeWithoutRun(ANN);
+
+        assertPaymentCount(1, ANN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a declared file reserves its keys", withExceptions = AssertionError.class)
+    void refusesTheKeyOfAFailedDatedRequestInAPayoutWithoutARun() {
         runSetUp(() -> {
             startPayroll(1);
-            assertThat(runClient(createClient(createRows("friday", createSchedule(DAY_MS), List.of(ANN)))
-                                    .killAfterRows(0))
-                            .isAdmitted())
-                    .isTrue();
-            tryWrite(createSession(), ANN.createRow("", ANN.deriveKey("friday")).request());
+            PacketFilter writes =
+                    network.dropPackets(packet -> packet.envelope().hasWriteRequest());
+            this.<List<Result<WrittenPayout>>>awaitResult(onResults -> createSession()
+                    .submitFileRows(createRows("friday", createSchedule(DAY_MS), List.of(ANN)), false, onResults));
+            writes.remove();
+            assertThat(reviewRun("friday").rows()).hasSize(1);
+            cluster.runFor(10_000);
+            writeWithoutRun(ANN);
             cluster.runFor(10_000);
         });
 

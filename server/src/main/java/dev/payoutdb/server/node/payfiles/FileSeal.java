@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * concurrent seals with a common wage, at least one sees the other. The younger then waits for the older, and begins a new
  * attempt. So the oldest seal is never delayed, and seals without a common wage or run do not wait.
  *
- * <p>The declared file of an employer other than default gets its {@link PaymentClaims} between its verdict and its admission.
+ * <p>A declared file that is dated, or of an employer other than default, gets its {@link PaymentClaims} between its verdict and its admission.
  *
  * <p>A failover ends the attempt, whose claims then count for nothing. The client's next request begins another.
  */
@@ -291,7 +291,7 @@ final class FileSeal {
         /** The router claims all rows of an implicit file, before it writes any. */
         private boolean needsPaymentClaims() {
             return file.getOrigin() == Origin.DECLARED
-                    && !file.getId().getEmployer().isEmpty();
+                    && (!file.getId().getEmployer().isEmpty() || hold.getReleaseAtMs() != 0);
         }
 
         /** Claims {@code batch} and the rows from {@code firstIndex}. A row that another employer has is refused when it is submitted. */

@@ -82,6 +82,11 @@ public final class PayFileService {
         return paymentClaims.isClaimedByOther(request);
     }
 
+    /** Returns whether a dated file has the key and the account of {@code request}. */
+    public boolean isKeyReserved(PayoutRequest request) {
+        return paymentClaims.isKeyReserved(request);
+    }
+
     /** Returns false until the payment claims that a restore or a forced failover has lost are rebuilt. */
     public boolean hasAllPaymentClaims() {
         return paymentClaims.hasAllClaims();
@@ -242,6 +247,13 @@ public final class PayFileService {
                             "",
                             "No file has this pay_file_id. It has expired or is lost, so declare it again.")
                     .build()));
+        } else if ((request.hasUpload() || request.hasSeal())
+                && !request.getSubmittedBy().equals(file.getDeclaration().getSubmittedBy())) {
+            // A hold bars only the declaring credential from its approval.
+            replyAfterCommit.accept(PayFileReplies.createError(
+                    Code.PRECONDITION_FAILED,
+                    "pay_file_id",
+                    "Only the credential that declared the file can upload its rows and seal it. Declare a new file."));
         } else if (request.hasUpload()) {
             replyAfterCommit.accept(
                     declaredFiles.addPages(file, request.getUpload().getPagesList()));

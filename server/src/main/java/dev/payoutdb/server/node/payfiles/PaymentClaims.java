@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * Gives each payment to the first employer that submits it or has its file admitted, so that a rerun under another employer pays nothing. A payment is a key,
  * an account, an amount and a destination, as the employer writes them. Its claim is on the shard that would hold it as a payout of
  * the employer default, whose payouts therefore need no claim.
+ *
+ * <p>A dated file of default instead reserves each row's key for its account, because a payout without a run bypasses the home shard.
  */
 final class PaymentClaims {
     private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {1});
     private static final int HASH_BYTES = 16;
+    private static final ByteString RESERVATION = ByteString.copyFromUtf8(Employers.DEFAULT);
 
     private final Homes homes;
     private final HomeRows rows;
@@ -38,6 +41,8 @@ final class PaymentClaims {
 
     /** Null until the first use, which follows the application of the previous epoch's tail. */
     private @Nullable Boolean hasClaims;
+
+    private @Nullable Boolean hasReservedKeys;
 
     /** A forced epoch has a primary of its own, so this never becomes false again. */
     private boolean isRebuilt;
@@ -98,6 +103,28 @@ final class PaymentClaims {
                 && !rows.getRow(createKey(WageClaims.create(request, ""))).isEmpty();
     }
 
+    /** Returns whether a dated file has the key and the account of {@code request}. */
+    boolean isKeyReserved(PayoutRequest request) {
+        return hasReservedKeys()
+                && !rows.getRow(createReservationKey(request.getIdempotencyKey(), request.getAccountId()))
+                        .isEmpty();
+    }
+
+    private boolean hasReservedKeys() {
+        if (hasReservedKeys == null) {
+            hasReservedKeys = Homes.readShardRow(rows).getHasReservedKeys();
+        }
+        return hasReservedKeys;
+    }
+
+    private void reserveKey(WageClaim row) {
+        if (!hasReservedKeys()) {
+            hasReservedKeys = true;
+            Homes.updateShardRow(rows, shard -> shard.setHasReservedKeys(true));
+        }
+        rows.putRow(createReservationKey(row.getIdempotencyKey(), row.getAccountId()), RESERVATION);
+    }
+
     private boolean hasClaims() {
         if (hasClaims == null) {
             hasClaims = Homes.readShardRow(rows).getHasPaymentClaims();
@@ -116,7 +143,10 @@ final class PaymentClaims {
                     }
                     PayFileReply.Builder reply = PayFileReply.newBuilder();
                     for (int index = 0; index < payments.size(); index++) {
-                        if (!claimPayment(payments.get(index))) {
+                        WageClaim payment = payments.get(index);
+                        if (Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT)) {
+                            reserveKey(payment);
+                        } else if (!claimPayment(payment)) {
                             reply.addConflictIndexes(index);
                         }
                     }
@@ -168,10 +198,19 @@ final class PaymentClaims {
                 Employers.toLocalId(payment.getAccountId()),
                 Long.toString(payment.getAmountMinor()),
                 payment.getCurrency());
+        return hashKey(text, payment.getDestinationHash());
+    }
+
+    /** The hash is stored, so its input must never change. */
+    private static ByteString createReservationKey(String idempotencyKey, String accountId) {
+        return hashKey(idempotencyKey + "\0" + accountId, ByteString.EMPTY);
+    }
+
+    private static ByteString hashKey(String text, ByteString suffix) {
         byte[] hash = Hashing.sha256()
                 .newHasher()
                 .putString(text, StandardCharsets.UTF_8)
-                .putBytes(payment.getDestinationHash().toByteArray())
+                .putBytes(suffix.toByteArray())
                 .hash()
                 .asBytes();
         return KEY_PREFIX.concat(ByteString.copyFrom(hash, 0, HASH_BYTES));

@@ -75,6 +75,11 @@ final class RowCheck {
     /** The held row of the same run that this row replaces, with its hold. */
     private @Nullable WageClaim amended;
 
+    /** The answers about a row that may be an amendment, which arrive from two shards in any order. */
+    private WageReply.@Nullable Result chainResult;
+
+    private WageReply.@Nullable Result keyClaimResult;
+
     private boolean isKnown;
     private boolean isInRun;
     private boolean isDeclaredInRun;
@@ -104,6 +109,9 @@ final class RowCheck {
         if (lookup == null) {
             return List.of();
         }
+        if (!row.getReplaces().isEmpty() && getRunHold().getOpenIdsCount() > 0) {
+            return createAmendmentQuestions(lookup);
+        }
         List<Question> questions = new ArrayList<>(List.of(new Question(lookup, this::receiveChain)));
         if (match != null) {
             for (Match version : home.corrections()
@@ -117,6 +125,35 @@ final class RowCheck {
             }
         }
         return questions;
+    }
+
+    private StoredRunHold getRunHold() {
+        String payRunId = getDeclaration().getPayRunId();
+        return home.holds().getBook().getHold(payRunId, book.getRun(payRunId));
+    }
+
+    /** The home shard does not know the keys of payouts without a run, so it also asks the claim shard of the row's key. */
+    private List<Question> createAmendmentQuestions(Lookup chainLookup) {
+        Lookup keyClaimLookup = Lookup.newBuilder()
+                .setSubject(Subject.FOREIGN_KEY_CLAIM)
+                .setIdempotencyKey(row.getIdempotencyKey())
+                .setAccountId(row.getAccountId())
+                .build();
+        return List.of(
+                new Question(chainLookup, result -> {
+                    chainResult = result;
+                    receiveChainIfComplete();
+                }),
+                new Question(keyClaimLookup, result -> {
+                    keyClaimResult = result;
+                    receiveChainIfComplete();
+                }));
+    }
+
+    private void receiveChainIfComplete() {
+        if (chainResult != null && keyClaimResult != null) {
+            receiveChain(chainResult);
+        }
     }
 
     private Optional<Lookup> createChainLookup() {
@@ -205,7 +242,7 @@ final class RowCheck {
     /** A row that replaces a held one of its run amends it. That one must have a payout, or this row would be refused. */
     private void findAmendedRow() {
         String payRunId = getDeclaration().getPayRunId();
-        StoredRunHold hold = home.holds().getBook().getHold(payRunId, book.getRun(payRunId));
+        StoredRunHold hold = getRunHold();
         WageClaim held = index.streamRunClaims(index.readManifest(row.getReplaces()), payRunId)
                 .filter(other -> other.getAccountId().equals(row.getAccountId())
                         && hold.getOpenIdsList().contains(book.getHold(other).getId()))
@@ -213,6 +250,8 @@ final class RowCheck {
                 .orElse(null);
         // A row with a used key can get no payout, so it must not cancel the original.
         if (held == null
+                || keyClaimResult == null
+                || keyClaimResult.getFound()
                 || index.readManifest(row.getIdempotencyKey()).live().stream().anyMatch(book::isAdmitted)) {
             return;
         }

@@ -60,6 +60,7 @@ final class WageClient {
         questions.stream()
                 .collect(Collectors.groupingBy(
                         question -> question.lookup().getSubject() == Subject.MANIFEST_KEY
+                                        || question.lookup().getSubject() == Subject.FOREIGN_KEY_CLAIM
                                 ? shardMap.getClaimShard(question.lookup().getIdempotencyKey())
                                 : shardMap.getAccountShard(question.lookup().getAccountId()),
                         TreeMap::new,

@@ -130,6 +130,10 @@ public final class WageServer {
         if (lookup.getSubject() == Subject.MANIFEST_KEY) {
             return result.setFound(state.getManifests().containsKey(lookup.getPayRunId(), lookup.getIdempotencyKey()));
         }
+        if (lookup.getSubject() == Subject.FOREIGN_KEY_CLAIM) {
+            String owner = state.findClaim(lookup.getIdempotencyKey());
+            return result.setFound(owner != null && !owner.equals(lookup.getAccountId()));
+        }
         StoredPayoutOrBuilder payout = state.findPayoutView(lookup.getIdempotencyKey());
         if (lookup.getSubject() == Subject.CHAIN) {
             findUnlinkedPayout(lookup.getAccountId(), payout).ifPresent(result::setUnlinkedPayout);

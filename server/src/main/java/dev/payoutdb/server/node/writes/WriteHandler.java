@@ -74,6 +74,7 @@ public final class WriteHandler {
     private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
     private BooleanSupplier hasAllPaymentClaims = () -> true;
     private Predicate<PayoutRequest> isClaimedByOther = _ -> false;
+    private Predicate<PayoutRequest> isKeyReserved = _ -> false;
     private long requestCount;
     private long openRequestBytes;
 
@@ -87,10 +88,14 @@ public final class WriteHandler {
                 .forEach(open -> refuse(context, open.router(), open.request(), WriteStatus.OUTCOME_UNKNOWN)));
     }
 
-    /** Sets the test of whether another employer has claimed the payment of a new payout, which waits for {@code hasAllPaymentClaims}. */
-    public void setPaymentCheck(BooleanSupplier hasAllPaymentClaims, Predicate<PayoutRequest> isClaimedByOther) {
+    /** Sets the tests of whether another employer or a dated file owns a new payout, which waits for {@code hasAllPaymentClaims}. */
+    public void setPaymentCheck(
+            BooleanSupplier hasAllPaymentClaims,
+            Predicate<PayoutRequest> isClaimedByOther,
+            Predicate<PayoutRequest> isKeyReserved) {
         this.hasAllPaymentClaims = hasAllPaymentClaims;
         this.isClaimedByOther = isClaimedByOther;
+        this.isKeyReserved = isKeyReserved;
     }
 
     /** Answers a claim or write request without results. */
@@ -242,6 +247,9 @@ public final class WriteHandler {
         }
         if (isClaimedByOther.test(request)) {
             return recordRejection(writeId, createResult(Outcome.OTHER_EMPLOYER).build());
+        }
+        if (write.getPayRunId().isEmpty() && isKeyReserved.test(request)) {
+            return recordRejection(writeId, createResult(Outcome.RESERVED_KEY).build());
         }
         if (write.getAdmission().getIsAmendment() && cancelAmendedPayout(request)) {
             staleWritesByAccount.put(request.getAccountId(), request);

@@ -101,6 +101,7 @@ public final class PayFileEndpoints {
                 .toStoredId("pay_file_id", exchange.getPathParameter("pay_file_id"), Integer.MAX_VALUE);
         return PayFileRequest.newBuilder()
                 .setEmployer(Employers.parseEmployer(fileId))
+                .setSubmittedBy(exchange.getCredential().name())
                 .setFileId(PayFileTexts.parseFileId(fileId)
                         .orElseThrow(() -> new Problem(ProblemCode.NOT_FOUND, "No file has this pay_file_id.")));
     }
