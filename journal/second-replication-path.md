@@ -76,3 +76,9 @@ In the simulation the standby has each payout within 1 s of its acknowledgement,
 On real processes, `FalseFailoverIT` cuts the regions, waits for the standby to reach the primary's position, destroys east, and finds the payroll in the ledger. One more run had 2,000 payouts a second on a shared machine, at a load
 average near 100, and kept every promise. It compared the two nodes' gauges, which are refreshed only once a second. The lag was at most 0.5 s before the cut, and 1.6 s in the 18 s after it, with a median of 0.08 s. That run had a
 failure timeout of 3 s and preceded the limit of three heartbeats. It shows that the path works, and is too coarse to show the 1 s.
+
+## After a snapshot
+
+A random seed refused writes for over 60 s. Three nodes of one region loaded snapshots for 33 s while the witnesses were full, and the primary changed meanwhile. The new primary had trimmed the log after
+those snapshots, so each node began a second one, although the witnesses had kept every record for that region. A node that has just installed a snapshot now starts no other while a witness advances its log, or for 1.5 s.
+The seed then passed. Trying the witness before every snapshot was not built: it would delay each new node, whose records no witness has.

@@ -4,6 +4,7 @@ import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -297,12 +298,11 @@ final class PayoutAudit {
 
     /** Returns whether a forced failover discarded a replacement of {@code logged} that had reached the bank. */
     private boolean isCancellationLost(PayoutModel logged) {
-        return model.getPayouts().stream()
-                .map(PayoutModel::getEvidence)
-                .anyMatch(replacement ->
-                        replacement.getReplaces().equals(logged.getEvidence().getIdempotencyKey())
-                                && cluster.getMonitor().isDiscarded(replacement.getIdempotencyKey())
-                                && cluster.getBank().findReceipt(replacement.getIdempotencyKey()) != null);
+        return cluster.getBank().getReceipts().stream()
+                .filter(receipt -> cluster.getMonitor().isDiscarded(receipt.getIdempotencyKey()))
+                .anyMatch(receipt -> Protos.parse(PayoutRequest.parser(), receipt.getBody())
+                        .getReplaces()
+                        .equals(logged.getEvidence().getIdempotencyKey()));
     }
 
     private void verifyBodyIsLost(StoredPayout payout, PayoutModel logged, @Nullable Receipt receipt) {

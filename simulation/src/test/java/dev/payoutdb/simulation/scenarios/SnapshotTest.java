@@ -44,6 +44,32 @@ class SnapshotTest extends EvidenceOnlyScenario {
     }
 
     @SeededTest
+    void continuesASnapshotFromAWitnessIfTheNewPrimaryHasTrimmedItsLog(long seed) {
+        start(seed, createEagerTrimming().set(Setting.NODE_MAX_LAG_POSITIONS, 4));
+        writePayouts(3);
+        cluster.runFor(2_000);
+        List<Packet> pages = recordPackets(matchTo(standby, MessageCase.SNAPSHOT_PAGE));
+        westReplica.destroy();
+        standby.destroy();
+        standby.start();
+        runUntil("the rows are sent", () -> !pages.isEmpty());
+        standby.getLoop().setPaused(true);
+        String key = writePayouts(10).getLast();
+        cluster.runFor(2_000);
+        awaitPromotionAfter(() -> operator.failOver(eastReplica));
+        cluster.runFor(2_000);
+        List<Packet> laterReads = recordPackets(
+                matchFrom(standby, MessageCase.SNAPSHOT_READ).and(matchTo(eastReplica, MessageCase.SNAPSHOT_READ)));
+
+        standby.getLoop().setPaused(false);
+
+        runUntil(
+                "the standby has the last payout",
+                () -> standby.getNode().getState().findPayout(key) != null);
+        assertThat(laterReads).isEmpty();
+    }
+
+    @SeededTest
     void neverJoinsThePagesOfTwoSnapshots(long seed) {
         start(seed, createEagerTrimming().set(Setting.PAGE_BYTES, 1));
         writePayouts(3);

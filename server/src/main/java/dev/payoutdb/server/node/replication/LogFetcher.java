@@ -202,12 +202,16 @@ public final class LogFetcher {
                 snapshotLoader.archiveDivergedData();
             } else if (isLatest) {
                 recordSearch(reply);
-                snapshotLoader.load(source, Protos.createPoint(reply.getSearchedEpoch(), reply.getCommittedPosition()));
+                if (!snapshotLoader.awaitsWitnessLog()) {
+                    snapshotLoader.load(
+                            source, Protos.createPoint(reply.getSearchedEpoch(), reply.getCommittedPosition()));
+                }
             }
             return;
         }
         if (reply.getChunksCount() > 0) {
             madeProgress = true;
+            snapshotLoader.recordFetchedChunks();
             if (!context.stateMachine().isRepairing()) {
                 snapshotLoader.discardStagedRows();
             }

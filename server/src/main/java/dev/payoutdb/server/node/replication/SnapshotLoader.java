@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotLoader implements StateTransfer.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
+    private static final long WITNESS_LOG_TIMEOUT_MS = 1_500;
     private static final long BODY_SEARCH_POLL_INTERVAL_MS = 100;
 
     /** Shorter than the time for which the source keeps the log after an idle snapshot. */
@@ -45,6 +46,12 @@ public final class SnapshotLoader implements StateTransfer.Listener {
 
     private @Nullable StateTransfer transfer;
     private boolean installing;
+
+    /** From a snapshot's installation until a node's log continues it, with the last progress since then. */
+    private boolean isContinuingSnapshot;
+
+    private long continuedPosition;
+    private long continuedAtMs;
     private boolean awaitsBodySearch;
 
     /** An earlier process may have left staged rows. */
@@ -252,7 +259,28 @@ public final class SnapshotLoader implements StateTransfer.Listener {
 
             mayHaveStagedRows = false;
             context.stateMachine().finishReload();
+            isContinuingSnapshot = true;
+            continuedPosition = context.getLog().getCommittedPosition();
+            continuedAtMs = context.getMonotonicMs();
         });
+    }
+
+    /**
+     * Returns whether a witness may still supply the log after the snapshot that was just installed. A new primary may have trimmed
+     * that log during the transfer, and a second snapshot would take as long again.
+     */
+    boolean awaitsWitnessLog() {
+        if (isContinuingSnapshot && context.getLog().getCommittedPosition() > continuedPosition) {
+            continuedPosition = context.getLog().getCommittedPosition();
+            continuedAtMs = context.getMonotonicMs();
+        }
+        isContinuingSnapshot &= context.getMonotonicMs() - continuedAtMs < WITNESS_LOG_TIMEOUT_MS;
+        return isContinuingSnapshot && !context.stateMachine().isRepairing();
+    }
+
+    /** Records that a node has supplied the next chunks. */
+    void recordFetchedChunks() {
+        isContinuingSnapshot = false;
     }
 
     private void reportConditions(Conditions.Sink sink) {
