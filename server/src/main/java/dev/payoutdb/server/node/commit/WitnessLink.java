@@ -211,7 +211,7 @@ public final class WitnessLink {
         return PeerHealth.newBuilder()
                 .setName(name)
                 .setReachable(isReachable())
-                .setReadmitted(readmitted && isRegistered() && !fenced)
+                .setReadmitted(readmitted && isRegistered() && !fenced && !refusesGrant)
                 .setMatchedPosition(matchedPosition)
                 .setUsedCapacityPercent(usedCapacityPercent)
                 .build();
