@@ -166,3 +166,8 @@ A running node that continues old disks used to start a restore, and archive its
 - A fork that runs and is cut off from the primary and the witnesses still answers a lost token. It has no evidence of the rollback.
 - A token of an earlier release has no ID, and can pass on a reused number.
 - An operator who waives the witnesses to force a failover to a fork revives payouts whose claims other shards may lack, until their receipts restore those claims.
+
+## A stale readmission
+
+A restarted witness's refusal of an unconfirmed grant made it reachable again, and left its previous process's `readmitted` in the primary's status. A cluster test waited for that flag, destroyed a
+site 0.6 s after the restart, and had no seal quorum. An operator could have done the same. The status now shows no readmission while a witness refuses the grant.

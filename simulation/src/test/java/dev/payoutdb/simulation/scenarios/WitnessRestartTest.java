@@ -3,9 +3,13 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Condition;
+import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.ShardRecord;
+import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,6 +27,29 @@ class WitnessRestartTest extends Scenario {
         getWitness(Site.WEST).start();
 
         awaitReceipts(List.of(writePayout()));
+    }
+
+    @SeededTest
+    void reportsNoReadmissionWhileARestartedWitnessRefusesTheGrant(long seed) {
+        start(seed);
+        writePayout();
+        Machine witness = getWitness(Site.WEST);
+        PacketFilter confirmations = network.dropPackets(matchTo(witness, MessageCase.WITNESS_APPEND)
+                .and(packet -> packet.envelope().getWitnessAppend().getKnownIncarnation() != 0));
+        List<Packet> refusals = recordPackets(matchFrom(witness, MessageCase.WITNESS_APPEND_REPLY)
+                .and(packet -> packet.envelope().getWitnessAppendReply().getResult()
+                        == WitnessAppendReply.Result.UNCONFIRMED_GRANT));
+
+        restart(witness);
+        runUntil("the witness refuses the grant", () -> !refusals.isEmpty());
+        cluster.runFor(100);
+
+        assertThat(firstPrimary.getNode().getStatus().getPrimaryStatus().getWitnessesList())
+                .filteredOn(PeerHealth::getReadmitted)
+                .extracting(PeerHealth::getName)
+                .hasSize(2)
+                .doesNotContain(witness.getName());
+        confirmations.remove();
     }
 
     @SeededTest
