@@ -50,7 +50,7 @@ A model that reviewed the first version found three more ways to pay twice:
 - **A failover right after a resume.** The required read was in memory for up to 250 ms. The resume's own record now stores it.
 - **Every submission is throttled, and reads pass.** Refusals did not count as failures, so the backlog followed the first acceptance. After 5 s of refusals only trial payouts are sent, and an acceptance starts the wait.
 
-A tester then made the bank hang for 14 s, and 40 of 40 manual payments were repeated. An idle gateway notices a hang only when it gets a batch, and each got one in turn, so the uncovered time was under 5 s.
+A model that tested this then made the bank hang for 14 s, and 40 of 40 manual payments were repeated. An idle gateway notices a hang only when it gets a batch, and each got one in turn, so the uncovered time was under 5 s.
 The length of an outage now counts from the first gateway that failed, and the wait for a probe is no availability. A hang that ended before the last gateway had tried still went unnoticed.
 
 ## Second version: hold the payouts, and ask for evidence
@@ -100,4 +100,4 @@ its batch is released only once the state has every receipt that the lookup foun
 
 ### A sandbox's lag bound
 
-A tester gave one gateway the sandbox's token at the end of an outage. Its new adapter knew no identity for a second, and stated the sandbox's bound of 0, which ended the wait: 40 of 40 were paid twice. A stated bound can no longer fall during a wait.
+A model that tested this gave one gateway the sandbox's token at the end of an outage. Its new adapter knew no identity for a second, and stated the sandbox's bound of 0, which ended the wait: 40 of 40 were paid twice. A stated bound can no longer fall during a wait.

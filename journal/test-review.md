@@ -381,3 +381,31 @@ A limit stands only if two histories with equal evidence need different answers,
 | [A rerun under `default` during the rebuild of payment claims](employers.md) | **Not proven.** The guarantees listed it as a residual risk, but waiting for the rebuild would prevent it. With the rebuild's scans dropped for 3 s after a restore, 5 of 10 paid wages were accepted again. |
 
 The two waits for a full witness are known issues, each with a test that is expected to fail. The rerun is [fixed](employers.md#two-gaps-in-the-payment-claims).
+
+## Changes from `5f235a23` to `c9f59557`
+
+A model that had written none of them read the changes of the tests and the simulation. The history check did not change. The model ran nothing.
+
+| Test or check | Verdict |
+|---|---|
+| `isCancellationLost` in `PayoutAudit` | **Wider, with cause.** It finds the discarded replacement in the bank's receipts, so that one need not have been submitted again. It still requires the discard and the receipt, and excuses only an unsent `uncertain` original, as the guarantees' limits do. |
+| `false-conflict`, for another employer's sealed rows | **Weaker than the rule.** A row counts from its request for a seal, so a file with findings also excuses a conflict. The account is still not compared. `claimsNoPaymentForADryRunOrARefusedFile` covers the refused file in one scenario. |
+| `false-conflict`, for dated keys | **Weaker than the rule.** It excuses any undated attempt with the key, but the product refuses only one with the same account and no run. A file with findings counts here too, and only the dry run has a scenario. |
+| `PaydayWorkload` | **Narrower, for changed behavior.** `amended-payout-sent` no longer covers an unacknowledged amendment whose original was admitted but had no payout. Such a row now amends nothing, and `keepsAnUnsubmittedOriginalOfARefusedAmendment` requires the original's payment. |
+| `EmployerTest.paysWhileAnotherEmployersHomeIsDown` | **Weaker, for changed behavior.** Its file no longer has a row whose claim is on the stopped shard. The old file is now refused, which a new test requires and the guarantees state. As before, it asserts the admission and no payment. |
+| `ApprovalTest.holdsRowsThatAreAddedAfterTheRelease` | As strict. Its filter lets the seal's new claim queries through, and still drops the queries about holds. No assertion changed. |
+| `HeldKeyTest` | New. Its two expected failures have guarded set-ups, and are known issues. |
+| `SwitchoverTest.waitsForTheOfferedEndWhileBothPathsAreSlow` | New, with the limits of `waitsForTheOfferedEnd`. It requires a witness's reply to a fetch. It delays only those replies, so no test has the limit with the whole link delayed and both paths in use. |
+| `ReplicaAudit` | As strict. It reads every page, and compares the same whole list. |
+| `ApprovalTest.refusesAnUploadFromAnotherCredentialThanTheCreator` | New, and **does not isolate the upload:** the other credential also seals, and that refusal has the same message. |
+| `EmployerTest.refusesARerunUnderTheDefaultEmployerDuringTheRebuildOfPaymentClaims` | New. It requires that no row commits, but not that the error is a conflict. |
+| `GatewayLoadTest` | Five cases with smaller requests replace those of 5,000 payouts at 200 and 450 ms. That size remains at 300 and 2,000 ms. |
+| `ReceiptReadTest` | The bank's latency fell from 1,000 to 600 ms, so that the page is still cached when it is needed. It now also checks every cursor. |
+| `ReadPropertyTest`, `ReplicationRateTest`, `RollbackTest`, `EmployerCases`, `LargeShardIT`, and the other new tests | Stricter, or additions. |
+
+### Read in the product, and not reproduced
+
+| Case | Expected effect |
+|---|---|
+| An amendment is first sent under a wrong employer other than `default`, and then under the right one | The first seal claims its payment. The second ignores that conflict and admits it, so the release cancels the original although the amendment gets `idempotency_conflict`. The wage is unpaid until it is replaced. |
+| A seal fails after some of its claims, because a shard is down or its hold refuses it | The claims and reservations stay. A later conflict then names a submitted payout or an admitted file that never existed. |
