@@ -114,7 +114,8 @@ public final class WitnessFetcher {
     }
 
     private void advancePacedPosition() {
-        double recordsPerMs = growth.computeCatchUpRate(context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND));
+        double recordsPerMs =
+                growth.computeCatchUpRate((double) context.getSetting(Setting.CATCH_UP_RECORDS_PER_SECOND));
         long position = context.getLog().getCommittedPosition();
         double maxCredit = 1 + recordsPerMs * MAX_CREDIT_MS;
         pacedPosition =
