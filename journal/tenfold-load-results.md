@@ -39,6 +39,14 @@ The preload had 200,000 accounts instead of 750,000, to save time.
 The medians are 0.43 and 0.75 times those of 0.6.1. The least acceptable ratios were 0.3 and 0.65, so **both are missed.** The preload is 1.45 times as fast, against 1.8.
 A shard with 100 million payouts and a region's loss were not measured.
 
+Three more cases ran once each at commit 3ce1fa5a, without a preload. The host was busy: the vCPUs waited for it for 24, 83 and 238 s in all.
+
+| Case | Paying again, ms | Remarks |
+|---|---|---|
+| A silent death, 50,000 | 1,852 | Detected at 1,229, and signed off at 1,568. No request failed. |
+| A crash, 1,000,000 | 6,872 | Linear in the gap, with 716 MiB. 2,272 reads failed, and writes were refused and retried, because the recovery outlasted the routers' hold of 5 s. The simulated bank reached 2.1 GiB, with a heap limit of 2 GiB. |
+| A crash of one of three shards, 50,000, with `--connections 8192` | 1,385 | **It says nothing about the other shards' reads,** whose p99 was 11.5 s before the stall. 27,448 reads failed. Whether the host, the generator or the router was the limit was not found. The other shards' write p99 rose from 196 to 286 ms. |
+
 ## The final comparison with PostgreSQL
 
 Commit 563f1c72. Six alternating runs would have taken over half an hour, so each pair ran at the same time on separate halves of the machine. They shared the disk and the memory bus.
