@@ -1,6 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -86,8 +87,10 @@ class ApprovalTest extends HoldScenario {
     void refusesAnUploadFromAnotherCredentialThanTheCreator() {
         startEmployer(1);
 
+        PayFileClient client = createClient(createEmployerRows(RUN, DAN, EVE)).setCredential(Approver.NAME);
+
         PayFileClient.Outcome outcome =
-                runClient(createClient(createEmployerRows(RUN, DAN, EVE)).setCredential(Approver.NAME));
+                awaitResult(onComplete -> client.uploadFile(() -> fail("The upload was accepted"), onComplete));
 
         assertThat(outcome.reply().getError().getMessage()).contains("Only the credential that declared");
     }
