@@ -87,6 +87,11 @@ public final class BankOutages {
         }
     }
 
+    /** Returns whether the gateways have stated only unavailability since {@code timeMs}. */
+    boolean isUnavailableSince(long timeMs) {
+        return unavailableSinceMs <= timeMs;
+    }
+
     void recordGatewayState(String gateway, boolean isAvailable, long nowMs) {
         if (isAvailable) {
             failureTimesMsByGateway.put(gateway, Long.MAX_VALUE);

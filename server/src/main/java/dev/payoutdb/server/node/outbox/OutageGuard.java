@@ -34,6 +34,9 @@ public final class OutageGuard {
     /** An acceptance within this time refutes a gateway's failure, and saves the read. */
     private static final long REFUTATION_DELAY_MS = 1_000;
 
+    /** Exceeds the interval between a gateway's statements, so that one unavailable gateway is no outage. */
+    private static final long MIN_UNFINISHED_OUTAGE_MS = 2_000;
+
     private static final long MIN_HIDDEN_PAUSE_MS = 1_000;
     private static final long REPORT_DELAY_MS = 5_000;
 
@@ -332,8 +335,10 @@ public final class OutageGuard {
                 || isBankSilent()
                 || getHeldUntilMs(bounds) - nowMs > bounds.minOutageMs();
         lastLongOutageAtMs = isLong ? nowMs : lastLongOutageAtMs;
-        UnreadOutage outage =
-                isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
+        // A later primary cannot know when an unfinished outage began, so it must assume a long one.
+        UnreadOutage outage = isLong || outages.isUnavailableSince(nowMs - MIN_UNFINISHED_OUTAGE_MS)
+                ? UnreadOutage.LONG_OUTAGE
+                : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
         if (!isAppending && outage != state.getHeader().getBank().getUnreadOutage()) {
             isAppending = true;
             commitLog.awaitApplied(

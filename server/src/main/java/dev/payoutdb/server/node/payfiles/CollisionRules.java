@@ -10,6 +10,9 @@ import dev.payoutdb.core.proto.WageClaim;
 
 /** Decides whether two rows with one destination and different keys may be the same wage. */
 final class CollisionRules {
+    /** How long after a loss of records a client may still submit the rows of a file that was admitted before it. */
+    private static final long MAX_RESUBMISSION_MS = 3_600_000;
+
     private CollisionRules() {}
 
     static boolean isRespelled(WageClaim row, WageClaim earlier) {
@@ -48,6 +51,27 @@ final class CollisionRules {
                 && period.getStartDay() <= earlierPeriod.getEndDay()
                 && earlierPeriod.getStartDay() <= period.getEndDay()
                 && (hasEqualAmount || (period.getRunType() == RunType.REGULAR && mayBeChanged));
+    }
+
+    /**
+     * A client that outlives a loss submits the rows of its lost file as implicit files, which may lack every row that would show a
+     * repetition. So they collide at any amount with other runs' files since {@code lossAtMs}. Earlier ones were compared with the whole file.
+     */
+    static boolean mayRepeatLostFile(StoredPayFile file, StoredPayFile otherFile, long lossAtMs) {
+        return Math.min(file.getCreatedAtMs(), otherFile.getCreatedAtMs()) >= lossAtMs
+                && file.getOrigin() != Origin.REBUILT
+                && otherFile.getOrigin() != Origin.REBUILT
+                && !file.getDeclaration()
+                        .getPayRunId()
+                        .equals(otherFile.getDeclaration().getPayRunId())
+                && (mayBePartOfLostFile(file, lossAtMs) || mayBePartOfLostFile(otherFile, lossAtMs));
+    }
+
+    private static boolean mayBePartOfLostFile(StoredPayFile file, long lossAtMs) {
+        return file.getOrigin() == Origin.IMPLICIT
+                && !file.getDeclaration().getPayRunId().isEmpty()
+                && !file.getDeclaration().hasPeriod()
+                && file.getCreatedAtMs() - lossAtMs < MAX_RESUBMISSION_MS;
     }
 
     static boolean mayCollideAtAnyAmount(PayFileBook book, WageClaim claim) {

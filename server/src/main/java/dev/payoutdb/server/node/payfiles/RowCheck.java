@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -548,7 +549,8 @@ final class RowCheck {
                                 && !book.getFile(other).getDeclaration().getAllowRepeatedWages()))
                 .filter(other -> CollisionRules.isRepeatedWage(
                                 book, claim, other, attempt.getHold().isInWindow(other))
-                        || followsLossOfRow(other)));
+                        || followsLossOfRow(other)
+                        || meetsPartOfLostFile(other)));
         return isWaived ? List.of() : repeated;
     }
 
@@ -567,6 +569,13 @@ final class RowCheck {
                                         .orElse(Long.MAX_VALUE))
                 && (getDeclaration().getPayRunId().isEmpty()
                         || !getDeclaration().getPayRunId().equals(book.getPayRunId(other)));
+    }
+
+    private boolean meetsPartOfLostFile(WageClaim other) {
+        OptionalLong lossAtMs = home.context().getState().getLedgers().findDataLossTimeMs();
+        return lossAtMs.isPresent()
+                && attempt.getHold().isInWindow(other)
+                && CollisionRules.mayRepeatLostFile(book.getFile(claim), book.getFile(other), lossAtMs.getAsLong());
     }
 
     private boolean isUnansweredCancellation(WageClaim other) {
