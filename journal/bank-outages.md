@@ -101,3 +101,16 @@ its batch is released only once the state has every receipt that the lookup foun
 ### A sandbox's lag bound
 
 A model that tested this gave one gateway the sandbox's token at the end of an outage. Its new adapter knew no identity for a second, and stated the sandbox's bound of 0, which ended the wait: 40 of 40 were paid twice. A stated bound can no longer fall during a wait.
+
+### An outage that spans two primaries
+
+Seed 2744 of the simulation paid twice. The bank was away for 8 s, with a switchover after 4.8 s and a restart of the primary at its end. Only an outage of `min_bank_outage_ms` was committed, and no primary
+saw that much, so the last one knew of none. We had assumed that a primary's last heartbeat was a time at which the bank was available.
+
+| Option | Result |
+|---|---|
+| Commit the outage's start time | Exact, but it compares two machines' wall clocks |
+| A new primary takes any unavailability for a long outage | Every start with a gateway that is not yet proven would wait for the lag bound |
+| **Commit an unfinished outage as long after 2 s** | The committing primary still measures it, and withdraws the mark. Only a successor assumes the worst. |
+
+The cost is a wait of one lag bound when a primary changes within an outage of 2 to 5 s. A successor still misses up to 2 s of an outage's beginning.

@@ -52,3 +52,12 @@ Exempting a rebuilt wage whose key is in the same file was considered, and not b
 
 A `pay` of 10 rows once took 16.5 s after 100,000 payouts in 10,000 runs, on an overloaded machine. It did not reproduce. The same load, on 4 cores at a load average of 214, gave 5.8, 5.2 and 4.5 s, of which 3.1 s was the command's own CPU time.
 The four requests of such a file took 0.12 to 0.22 s together, so the cluster's part does not grow with the runs.
+
+## The rest of a lost file
+
+Seed 4109 of the simulation paid twice. A file was admitted, a forced failover lost it, and its client then submitted the first row. The home shard sealed that row as an implicit file. Another version of the
+payroll had changed this row's amount, and its unchanged rows had nothing to collide with. Rebuilt claims already collided at any amount for that reason. We had overlooked the rows that arrive after the rebuild.
+
+A request could name its file, so that the home shard refuses rows of a lost one. That is exact, but changes the API and every client. Instead, an implicit file without a period that is sealed within an hour of
+the loss collides at any amount with other runs' files since the loss. A second wage to one destination may need a confirmation for that. The rule does not cover a client that resumes after more than an hour,
+a destination with so many claims that they are indexed by amount, or old disks that only a later scan reveals.

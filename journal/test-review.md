@@ -397,7 +397,7 @@ A model that had written none of them read the changes of the tests and the simu
 | `HeldKeyTest` | New. Its two expected failures have guarded set-ups, and are known issues. |
 | `SwitchoverTest.waitsForTheOfferedEndWhileBothPathsAreSlow` | New, with the limits of `waitsForTheOfferedEnd`. It requires a witness's reply to a fetch. It delays only those replies, so no test has the limit with the whole link delayed and both paths in use. |
 | `ReplicaAudit` | As strict. It reads every page, and compares the same whole list. |
-| `ApprovalTest.refusesAnUploadFromAnotherCredentialThanTheCreator` | New, and **does not isolate the upload:** the other credential also seals, and that refusal has the same message. |
+| `ApprovalTest.refusesAnUploadFromAnotherCredentialThanTheCreator` | New. Its first version did not isolate the upload, because the other credential also sealed. It now only uploads. |
 | `EmployerTest.refusesARerunUnderTheDefaultEmployerDuringTheRebuildOfPaymentClaims` | New. It requires that no row commits, but not that the error is a conflict. |
 | `GatewayLoadTest` | Five cases with smaller requests replace those of 5,000 payouts at 200 and 450 ms. That size remains at 300 and 2,000 ms. |
 | `ReceiptReadTest` | The bank's latency fell from 1,000 to 600 ms, so that the page is still cached when it is needed. It now also checks every cursor. |

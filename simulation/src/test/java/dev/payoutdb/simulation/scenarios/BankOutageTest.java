@@ -143,6 +143,19 @@ class BankOutageTest extends Scenario {
     }
 
     @SeededTest
+    void waitsAfterAnOutageThatIsShortForEachOfTwoPrimaries(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        runOutage(4_500);
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(2_000);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
     void waitsAfterAnOutageThatBeganAndEndedWithoutAPrimary(long seed) {
         start(
                 seed,
