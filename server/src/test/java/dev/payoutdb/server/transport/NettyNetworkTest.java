@@ -138,6 +138,8 @@ class NettyNetworkTest {
                             .setChunkRead(ChunkRead.getDefaultInstance())
                             .build());
             assertThat(witness.waitForMessage().envelope().hasChunkRead()).isTrue();
+            // The witness dials back, and then sends on that connection. Only each connection keeps the order.
+            await().atMost(TIMEOUT).until(() -> witness.hasDialed(nodeName, node));
             List<Envelope> pages = new ArrayList<>();
             for (int size = 1; size < 4 << 20; size *= 3) {
                 LogChunk.Builder chunk = LogChunk.newBuilder()

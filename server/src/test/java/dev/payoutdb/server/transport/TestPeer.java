@@ -44,6 +44,14 @@ final class TestPeer implements AutoCloseable {
         return requireNonNull(received.poll(30, TimeUnit.SECONDS), "No message arrived");
     }
 
+    /** Returns whether a connection that this peer dialed has reached the process of {@code other}. */
+    boolean hasDialed(String otherName, TestPeer other) {
+        long instanceId = other.network.getInstances().getOwnInstanceId();
+        return CompletableFuture.supplyAsync(
+                        () -> network.getInstances().isVerified(otherName, instanceId), loop::execute)
+                .join();
+    }
+
     double countClosed(String reason) {
         return metrics.counter("payoutdb.transport.closed.connections", "reason", reason)
                 .count();
