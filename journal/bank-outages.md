@@ -109,8 +109,11 @@ saw that much, so the last one knew of none. We had assumed that a primary's las
 
 | Option | Result |
 |---|---|
-| Commit the outage's start time | Exact, but it compares two machines' wall clocks |
 | A new primary takes any unavailability for a long outage | Every start with a gateway that is not yet proven would wait for the lag bound |
-| **Commit an unfinished outage as long after 2 s** | The committing primary still measures it, and withdraws the mark. Only a successor assumes the worst. |
+| Commit an unfinished outage as long after 2 s | Built first. It passed 5,000 seeds, but a failover within a short outage then waited for the whole lag bound, as a case of `ReceiptLagTest` seemed to show. |
+| **Commit the start of an unfinished outage after 2 s** | A successor counts from there. It compares two machines' wall clocks, as the last heartbeat's time does. |
 
-The cost is a wait of one lag bound when a primary changes within an outage of 2 to 5 s. A successor still misses up to 2 s of an outage's beginning.
+A successor still misses the beginning of an outage that had lasted less than 2 s when its predecessor died.
+
+That case fails with the exact rule too. It disconnects the bank for 4 s and a failover, which is a long outage, so it had passed only through the bug. It now has a `min_bank_outage_ms` of 10 s.
+A first version of the exact rule also let seed 2744 pay twice, because the successor could send before any gateway's statement. It now treats the inherited outage as established.

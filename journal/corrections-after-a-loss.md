@@ -60,4 +60,4 @@ payroll had changed this row's amount, and its unchanged rows had nothing to col
 
 A request could name its file, so that the home shard refuses rows of a lost one. That is exact, but changes the API and every client. Instead, an implicit file without a period that is sealed within an hour of
 the loss collides at any amount with other runs' files since the loss. A second wage to one destination may need a confirmation for that. The rule does not cover a client that resumes after more than an hour,
-a destination with so many claims that they are indexed by amount, or old disks that only a later scan reveals.
+a destination with so many claims that they are indexed by amount, old disks that only a later scan reveals, or the first of two losses. A reviewing model found that last case, and that a file's seal counts, not its creation.

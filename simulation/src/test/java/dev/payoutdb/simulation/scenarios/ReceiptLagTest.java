@@ -161,7 +161,12 @@ class ReceiptLagTest extends ForcedScenario {
 
     @SeededTest
     void waitsForNoLagBoundInANewClusterOrAnOrdinaryFailover(long seed) {
-        start(seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 3_600_000));
+        // The bank is disconnected for over 5 s, which must not count as a long outage.
+        start(
+                seed,
+                new ClusterConfig()
+                        .set(Setting.RECEIPT_LAG_BOUND_MS, 3_600_000)
+                        .set(Setting.MIN_BANK_OUTAGE_MS, 10_000));
         String key = writeUnsentPayout();
 
         awaitPromotionAfter(firstPrimary::destroy);

@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.BankUpdate;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.core.proto.StoredBank;
 import dev.payoutdb.core.proto.UnreadOutage;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.Setting;
@@ -109,9 +110,11 @@ public final class OutageGuard {
     void start(Scope scope, LogReader reader) {
         logReader = reader;
         UnreadOutage inherited = state.getHeader().getBank().getUnreadOutage();
-        if (inherited != UnreadOutage.NO_UNREAD_OUTAGE) {
+        long outageSinceMs = state.getHeader().getBank().getOutageSinceMs();
+        long outageMs = outageSinceMs == 0 ? 0 : context.getWallClockMs() - outageSinceMs;
+        if (inherited != UnreadOutage.NO_UNREAD_OUTAGE || outageSinceMs != 0) {
             long nowMs = context.getMonotonicMs();
-            outages = new BankOutages(inherited == UnreadOutage.LONG_OUTAGE ? NEVER_MS : nowMs - 1);
+            outages = new BankOutages(inherited == UnreadOutage.LONG_OUTAGE ? NEVER_MS : nowMs - Math.max(1, outageMs));
             outages.establishOutage(nowMs);
             if (inherited == UnreadOutage.LONG_OUTAGE) {
                 // The outage may go on, and only idle gateways may have stated their availability.
@@ -335,17 +338,30 @@ public final class OutageGuard {
                 || isBankSilent()
                 || getHeldUntilMs(bounds) - nowMs > bounds.minOutageMs();
         lastLongOutageAtMs = isLong ? nowMs : lastLongOutageAtMs;
-        // A later primary cannot know when an unfinished outage began, so it must assume a long one.
-        UnreadOutage outage = isLong || outages.isUnavailableSince(nowMs - MIN_UNFINISHED_OUTAGE_MS)
-                ? UnreadOutage.LONG_OUTAGE
-                : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
-        if (!isAppending && outage != state.getHeader().getBank().getUnreadOutage()) {
+        UnreadOutage outage =
+                isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
+        long outageSinceMs = isLong ? 0 : computeOutageSinceMs();
+        StoredBank stored = state.getHeader().getBank();
+        if (!isAppending && (outage != stored.getUnreadOutage() || outageSinceMs != stored.getOutageSinceMs())) {
             isAppending = true;
             commitLog.awaitApplied(
                     commitLog.append(LogRecord.newBuilder()
-                            .setBankUpdate(BankUpdate.newBuilder().setUnreadOutage(outage))),
+                            .setBankUpdate(BankUpdate.newBuilder()
+                                    .setUnreadOutage(outage)
+                                    .setOutageSinceMs(outageSinceMs))),
                     () -> isAppending = false);
         }
+    }
+
+    /** Returns the wall-clock start of an unfinished outage, so that a later primary counts all of it, or 0 without one. */
+    private long computeOutageSinceMs() {
+        long nowMs = context.getMonotonicMs();
+        long durationMs = nowMs - outages.getAvailableUntilMs();
+        long storedSinceMs = state.getHeader().getBank().getOutageSinceMs();
+        if (storedSinceMs != 0) {
+            return durationMs >= MIN_UNFINISHED_OUTAGE_MS ? storedSinceMs : 0;
+        }
+        return outages.isUnavailableSince(nowMs - MIN_UNFINISHED_OUTAGE_MS) ? context.getWallClockMs() - durationMs : 0;
     }
 
     private void reportConditions(Conditions.Sink sink) {

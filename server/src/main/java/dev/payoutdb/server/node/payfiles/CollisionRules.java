@@ -55,10 +55,10 @@ final class CollisionRules {
 
     /**
      * A client that outlives a loss submits the rows of its lost file as implicit files, which may lack every row that would show a
-     * repetition. So they collide at any amount with other runs' files since {@code lossAtMs}. Earlier ones were compared with the whole file.
+     * repetition. So they collide at any amount with other runs' files that are sealed after {@code lossAtMs}. Earlier ones were compared with the whole file.
      */
     static boolean mayRepeatLostFile(StoredPayFile file, StoredPayFile otherFile, long lossAtMs) {
-        return Math.min(file.getCreatedAtMs(), otherFile.getCreatedAtMs()) >= lossAtMs
+        return (otherFile.getState() != StoredPayFile.State.ADMITTED || otherFile.getReleasedAtMs() >= lossAtMs)
                 && file.getOrigin() != Origin.REBUILT
                 && otherFile.getOrigin() != Origin.REBUILT
                 && !file.getDeclaration()
@@ -71,6 +71,7 @@ final class CollisionRules {
         return file.getOrigin() == Origin.IMPLICIT
                 && !file.getDeclaration().getPayRunId().isEmpty()
                 && !file.getDeclaration().hasPeriod()
+                && file.getCreatedAtMs() >= lossAtMs
                 && file.getCreatedAtMs() - lossAtMs < MAX_RESUBMISSION_MS;
     }
 

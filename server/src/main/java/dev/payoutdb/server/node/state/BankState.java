@@ -50,7 +50,10 @@ public final class BankState {
                         ? putIdentity(bank, update.getIdentity()).build()
                         : bank;
             case UNREAD_OUTAGE ->
-                bank.toBuilder().setUnreadOutage(update.getUnreadOutage()).build();
+                bank.toBuilder()
+                        .setUnreadOutage(update.getUnreadOutage())
+                        .setOutageSinceMs(update.getOutageSinceMs())
+                        .build();
             case UPDATE_NOT_SET -> throw new IllegalStateException("A BankUpdate has no known update");
         };
     }
