@@ -113,7 +113,8 @@ saw that much, so the last one knew of none. We had assumed that a primary's las
 | Commit an unfinished outage as long after 2 s | Built first. It passed 5,000 seeds, but a failover within a short outage then waited for the whole lag bound, as a case of `ReceiptLagTest` seemed to show. |
 | **Commit the start of an unfinished outage after 2 s** | A successor counts from there. It compares two machines' wall clocks, as the last heartbeat's time does. |
 
-A successor still misses the beginning of an outage that had lasted less than 2 s when its predecessor died.
+A successor still misses the beginning of an outage that had lasted less than 2 s when its predecessor died. A reviewing model found more by reading:
+a successor inherits neither failing submissions nor the time in which only an idle gateway stated availability, and one whose clock is behind counts too little.
 
 That case fails with the exact rule too. It disconnects the bank for 4 s and a failover, which is a long outage, so it had passed only through the bug. It now has a `min_bank_outage_ms` of 10 s.
 A first version of the exact rule also let seed 2744 pay twice, because the successor could send before any gateway's statement. It now treats the inherited outage as established.

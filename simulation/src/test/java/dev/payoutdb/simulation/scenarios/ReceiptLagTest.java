@@ -160,6 +160,17 @@ class ReceiptLagTest extends ForcedScenario {
     }
 
     @SeededTest
+    void waitsForNoLagBoundInAFailoverWithAConnectedBank(long seed) {
+        start(seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 3_600_000));
+        awaitReceipts(List.of(writePayout()));
+
+        awaitPromotionAfter(firstPrimary::destroy);
+
+        awaitReceipts(List.of(writePayout()));
+        assertThat(getModel().areLedgersSignedOff()).isTrue();
+    }
+
+    @SeededTest
     void waitsForNoLagBoundInANewClusterOrAnOrdinaryFailover(long seed) {
         // The bank is disconnected for over 5 s, which must not count as a long outage.
         start(
