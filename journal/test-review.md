@@ -409,3 +409,12 @@ A model that had written none of them read the changes of the tests and the simu
 |---|---|
 | An amendment is first sent under a wrong employer other than `default`, and then under the right one | The first seal claims its payment. The second ignores that conflict and admits it, so the release cancels the original although the amendment gets `idempotency_conflict`. The wage is unpaid until it is replaced. |
 | A seal fails after some of its claims, because a shard is down or its hold refuses it | The claims and reservations stay. A later conflict then names a submitted payout or an admitted file that never existed. |
+
+## Four tests that failed in the complete suite
+
+| Test | Cause | Change |
+|---|---|---|
+| `NettyNetworkTest`, the order of pages | Inferred: the witness dials back, and pages on two connections pass each other. The transport promises no order. | It waits for that connection. A reviewing model found it as strict. |
+| `ReceiptLagTest`, an ordinary failover | Its set-up was a [long outage](bank-outages.md). | A longer `min_bank_outage_ms`, and a second case with the defaults. |
+| `PayAfterRestartIT` | Its visibility delay hid a receipt that the gateways had sometimes taken as an anchor, so they refused the bank. | The delay is set before that payout. |
+| The demo's fourth scene | The background load repeated a request, which recovered and paid an entry between the reads of the ledger and the bank. | The bank is read first. |

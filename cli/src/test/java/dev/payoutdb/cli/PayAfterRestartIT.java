@@ -22,9 +22,10 @@ class PayAfterRestartIT extends AbstractCommandTest {
     @Test
     void waitsForTheReceiptLogAndSaysWhy() throws Exception {
         startCluster(createOptions(), "east");
+        // A bank that hides a receipt which it has shown is refused as another bank.
+        setReceiptLagMs(3_600_000);
         client.openSession().submitPayout(new PayoutRequest("earlier", "w1", 100, "USD", DESTINATION));
         awaitShard(shard -> Long.valueOf(0).equals(shard.pendingCount()));
-        setReceiptLagMs(3_600_000);
         cluster.kill("east", "west", "central");
         cluster.start("east", "west", "central");
         await().atMost(TIMEOUT).until(() -> runCommand("status").output().contains("Nothing is sent for another"));

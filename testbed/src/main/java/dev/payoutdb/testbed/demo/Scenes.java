@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The demo's four faults. Each scene starts with every process running, and throws if the outcome is not as it says. */
 final class Scenes {
@@ -182,9 +183,12 @@ final class Scenes {
 
     /** A body can also survive outside east, on a witness that stood in for a slow one. Its entry is recovered. */
     private void checkStatuses(Gap gap, Ledger ledger) {
+        // The background load repeats requests, which can recover and pay an entry between the two reads.
+        Set<String> arrivedKeys = gap.getParts().stream()
+                .flatMap(part -> scenario.listArrivals(part).stream())
+                .collect(Collectors.toSet());
         Map<String, Payout> entries = scenario.readEntries(ledger);
         for (Payroll part : gap.getParts()) {
-            Set<String> arrivedKeys = Set.copyOf(scenario.listArrivals(part));
             for (String key : scenario.getKeys(part)) {
                 String status =
                         requireNonNull(requireNonNull(entries.get(key)).gap()).status();
