@@ -1,6 +1,7 @@
 package dev.payoutdb.cli.bench;
 
 import dev.payoutdb.testbed.load.LoadProfile;
+import dev.payoutdb.testbed.load.Peak;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,26 @@ final class TrafficOptions {
             defaultValue = "300",
             description = "New payouts a second. Default: ${DEFAULT-VALUE}.")
     double payoutsPerShard;
+
+    @Option(
+            names = "--peak-factor",
+            paramLabel = "X",
+            defaultValue = "1",
+            description = "Multiplies the rate of writes during the peak. Default: no peak.")
+    double peakFactor;
+
+    @Option(
+            names = "--peak-at",
+            paramLabel = "S",
+            description = "The second at which the peak starts, counted from the start of the warm-up. Default: 0.")
+    long peakStartSeconds;
+
+    @Option(
+            names = "--peak-for",
+            paramLabel = "S",
+            defaultValue = "60",
+            description = "Seconds of the peak. Default: ${DEFAULT-VALUE}.")
+    long peakSeconds;
 
     @Option(
             names = "--reads-per-shard",
@@ -118,6 +139,7 @@ final class TrafficOptions {
     LoadProfile createProfile(int shardCount, int generatorCount, Duration duration) {
         return LoadProfile.builder()
                 .payoutsPerSecond(payoutsPerShard * (hotShard == null ? shardCount : 1) / generatorCount)
+                .peak(new Peak(Duration.ofSeconds(peakStartSeconds), Duration.ofSeconds(peakSeconds), peakFactor))
                 .readsPerSecond(readsPerShard * shardCount / generatorCount)
                 .accountCount(getAccountCount(shardCount))
                 .shard(hotShard == null ? OptionalInt.empty() : OptionalInt.of(hotShard))

@@ -47,6 +47,13 @@ final class LoadDriver {
     private boolean newPayoutsOnly;
     private int inFlightCount;
 
+    /** Maps the offsets of arrivals at a steady rate to times on the history's clock. */
+    private record Schedule(long startMicros, Peak peak) {
+        long computeTimeMicros(double offsetMicros) {
+            return startMicros + (long) peak.computeOffsetMicros(offsetMicros);
+        }
+    }
+
     LoadDriver(Traffic traffic) {
         this.traffic = traffic;
         this.profile = traffic.profile();
@@ -70,8 +77,8 @@ final class LoadDriver {
                                 + profile.readWeights.getOrDefault(LoadProfile.ReadKind.LIST, 0)
                                         * ReadOperation.LIST_LIMIT)
                         / totalWeight;
-        double observationsPerSecond =
-                profile.readsPerSecond * observationsPerRead + profile.payoutsPerSecond * (1 + profile.replayRatio);
+        double observationsPerSecond = profile.readsPerSecond * observationsPerRead
+                + profile.payoutsPerSecond * profile.peak.factor() * (1 + profile.replayRatio);
         return 0.8 * History.MAX_OBSERVATIONS / (observationsPerSecond * profile.duration.toMillis() / 1000);
     }
 
@@ -83,13 +90,14 @@ final class LoadDriver {
             double otherRate = share * profile.payoutsPerSecond - payRunRate;
             double singleRate = otherRate * (1 - profile.batchFraction);
             double batchRate = otherRate * profile.batchFraction / profile.batchSize;
-            startWeightedArrivals(startMicros, payRunRate, this::submitPayRunPart);
-            startArrivals(startMicros, singleRate, time -> submitPayouts(time, 1, false, null));
-            startArrivals(startMicros, batchRate, time -> submitPayouts(time, profile.batchSize, true, null));
-            startArrivals(startMicros, singleRate * profile.replayRatio, _ -> submitReplays(false));
-            startArrivals(startMicros, batchRate * profile.replayRatio, _ -> submitReplays(true));
-            startArrivals(startMicros, share * profile.payoutsPerSecond * profile.conflictRatio, _ -> submitConflict());
-            startArrivals(startMicros, share * profile.readsPerSecond, this::sendRead);
+            Schedule writes = new Schedule(startMicros, profile.peak);
+            startWeightedArrivals(writes, payRunRate, this::submitPayRunPart);
+            startArrivals(writes, singleRate, time -> submitPayouts(time, 1, false, null));
+            startArrivals(writes, batchRate, time -> submitPayouts(time, profile.batchSize, true, null));
+            startArrivals(writes, singleRate * profile.replayRatio, _ -> submitReplays(false));
+            startArrivals(writes, batchRate * profile.replayRatio, _ -> submitReplays(true));
+            startArrivals(writes, share * profile.payoutsPerSecond * profile.conflictRatio, _ -> submitConflict());
+            startArrivals(new Schedule(startMicros, Peak.NONE), share * profile.readsPerSecond, this::sendRead);
         });
         return drained;
     }
@@ -105,26 +113,26 @@ final class LoadDriver {
         });
     }
 
-    private void startArrivals(long startMicros, double ratePerSecond, LongConsumer action) {
-        startWeightedArrivals(startMicros, ratePerSecond, scheduledMicros -> {
+    private void startArrivals(Schedule schedule, double ratePerSecond, LongConsumer action) {
+        startWeightedArrivals(schedule, ratePerSecond, scheduledMicros -> {
             action.accept(scheduledMicros);
             return 1;
         });
     }
 
     /** {@code action} returns how many units of {@code ratePerSecond} its arrival has used. */
-    private void startWeightedArrivals(long startMicros, double ratePerSecond, LongToIntFunction action) {
+    private void startWeightedArrivals(Schedule schedule, double ratePerSecond, LongToIntFunction action) {
         if (ratePerSecond > 0) {
-            runArrivals(traffic.random().nextExponential() * 1e6 / ratePerSecond, startMicros, ratePerSecond, action);
+            runArrivals(traffic.random().nextExponential() * 1e6 / ratePerSecond, schedule, ratePerSecond, action);
         }
     }
 
-    /** Starts the arrivals that are due. The next is {@code offsetMicros} after {@code startMicros}. */
-    private void runArrivals(double offsetMicros, long startMicros, double ratePerSecond, LongToIntFunction action) {
+    /** Starts the arrivals that are due. The next is at {@code offsetMicros} of {@code schedule}. */
+    private void runArrivals(double offsetMicros, Schedule schedule, double ratePerSecond, LongToIntFunction action) {
         long nowMicros = history.getTimeMicros();
         double nextOffsetMicros = offsetMicros;
         do {
-            long scheduledMicros = startMicros + (long) nextOffsetMicros;
+            long scheduledMicros = schedule.computeTimeMicros(nextOffsetMicros);
             if (ended || scheduledMicros >= endMicros) {
                 return;
             }
@@ -136,11 +144,11 @@ final class LoadDriver {
             nextOffsetMicros += (weight - 1 + traffic.random().nextExponential()) * 1e6 / ratePerSecond;
         } while (history.getTimeMicros() - nowMicros < MAX_TURN_MICROS);
         double resumedOffsetMicros = nextOffsetMicros;
-        long delayMicros = startMicros + (long) nextOffsetMicros - history.getTimeMicros();
+        long delayMicros = schedule.computeTimeMicros(nextOffsetMicros) - history.getTimeMicros();
         traffic.worker()
                 .schedule(
                         Math.clamp(delayMicros, MIN_TIMER_MICROS, MAX_TIMER_MICROS),
-                        () -> runArrivals(resumedOffsetMicros, startMicros, ratePerSecond, action));
+                        () -> runArrivals(resumedOffsetMicros, schedule, ratePerSecond, action));
     }
 
     private int submitPayRunPart(long scheduledMicros) {

@@ -27,6 +27,7 @@ public final class LoadProfile {
     }
 
     double payoutsPerSecond;
+    Peak peak = Peak.NONE;
     double readsPerSecond;
     double payRunFraction;
     double batchFraction = 0.5;
@@ -61,6 +62,12 @@ public final class LoadProfile {
         @CanIgnoreReturnValue
         public Builder payoutsPerSecond(double rate) {
             profile.payoutsPerSecond = checkRange("payoutsPerSecond", rate, 0, 1e7);
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder peak(Peak peak) {
+            profile.peak = peak;
             return this;
         }
 
