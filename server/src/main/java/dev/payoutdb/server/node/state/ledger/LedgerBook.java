@@ -65,6 +65,11 @@ public final class LedgerBook {
     /** A changed ledger. A reconciliation updates the same one for every entry. */
     private @Nullable Ledger lastUpdated;
 
+    /** Each receipt needs the ledger of its payout's epoch three times. */
+    private @Nullable Ledger lastFound;
+
+    private long lastFoundEpoch;
+
     public LedgerBook(PositionTable<StoredLedger> table, long appliedPosition) {
         this.table = table;
         recentTotals = new RecentTotals(appliedPosition);
@@ -88,12 +93,16 @@ public final class LedgerBook {
     }
 
     public @Nullable Ledger find(long epoch) {
-        return ledgers.get(epoch);
+        if (lastFound == null || lastFoundEpoch != epoch) {
+            lastFound = ledgers.get(epoch);
+            lastFoundEpoch = epoch;
+        }
+        return lastFound;
     }
 
     /** Returns whether release 0.3.0 or an earlier one committed {@code payout}. */
     public boolean isOfFormatVersion1(StoredPayoutOrBuilder payout) {
-        Ledger ledger = ledgers.get(payout.getCommitEpoch());
+        Ledger ledger = find(payout.getCommitEpoch());
         return ledger != null && !ledger.getStart().hasHistory();
     }
 
@@ -405,6 +414,7 @@ public final class LedgerBook {
     public void add(StoredLedger stored) {
         Ledger ledger = new Ledger(stored);
         ledgers.put(ledger.getEpoch(), ledger);
+        lastFound = null;
         ranges.addLedger(ledger);
         lineage.addLedger(ledger);
         openLedgers.add(ledger);

@@ -12,11 +12,14 @@ import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.node.state.store.MemoryLoads;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import dev.payoutdb.server.node.state.store.RowWriter;
 import dev.payoutdb.server.node.state.store.StateLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -225,7 +228,6 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         batchPosition = next.send().getBatchPosition();
         receiptId = next.bank().getReceiptId();
         lifecycle = null;
-        summary = null;
     }
 
     /** Sets the fields that never change. {@code newPreviousKey} is in UTF-8. */
@@ -283,7 +285,26 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
     /** Derives now what a change will need, so that another thread can spare the event loop that work. */
     public void deriveFields() {
         keyBytes = getKeyBytes();
-        summary = getSummary();
+        // A string keeps its hash code.
+        MemoryLoads.keepResult(getEvidence().getIdempotencyKey().hashCode());
+    }
+
+    /** {@linkplain MemoryLoads Touches} what the rules read of {@code rows}, and returns their accounts' IDs. */
+    public static List<String> touchRows(List<PayoutRow> rows) {
+        long sum = 0;
+        for (PayoutRow row : rows) {
+            sum += row.commitPosition + row.evidenceBytes.size() + row.body.size() + row.getKeyBytes().length;
+        }
+        List<String> accountIds = new ArrayList<>(rows.size());
+        for (PayoutRow row : rows) {
+            PayoutEvidence payout = row.getEvidence();
+            sum += payout.getAmountMinor()
+                    + payout.getIdempotencyKey().length()
+                    + payout.getAccountId().length();
+            accountIds.add(payout.getAccountId());
+        }
+        MemoryLoads.keepResult(sum);
+        return accountIds;
     }
 
     public PayoutLifecycle getLifecycle() {
@@ -294,6 +315,11 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
     }
 
     public PayoutSummary getSummary() {
+        if (!hasRareFields()) {
+            assert PayoutSummary.getOrdinary(state).equals(PayoutSummary.create(this))
+                    : "The summary of a row without rare fields depends on more than its state";
+            return PayoutSummary.getOrdinary(state);
+        }
         if (summary == null) {
             summary = PayoutSummary.create(this, getLifecycle());
         }

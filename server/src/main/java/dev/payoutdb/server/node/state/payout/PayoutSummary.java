@@ -7,8 +7,10 @@ import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.store.TotalSet;
+import java.util.Arrays;
 import java.util.function.Predicate;
 
 /** The properties of a payout's row on which the indexes, the counters and the totals depend. */
@@ -16,7 +18,6 @@ public record PayoutSummary(
         PayoutState state,
         GapStatus gapStatus,
         int ledgerCount,
-        int bodyBytes,
         boolean isAwaitingReceipt,
         boolean isOpenUnresolved,
         boolean hasLateReceipt,
@@ -29,7 +30,6 @@ public record PayoutSummary(
             PayoutState.PAYOUT_STATE_UNSPECIFIED,
             GapStatus.GAP_STATUS_UNSPECIFIED,
             0,
-            0,
             false,
             false,
             false,
@@ -40,6 +40,17 @@ public record PayoutSummary(
             WageStatus.PAID,
             CancellationGroup.SUPERSEDED);
 
+    /** By the state's ordinal. */
+    private static final PayoutSummary[] ORDINARY_SUMMARIES = Arrays.stream(PayoutState.values())
+            .filter(state -> state != PayoutState.UNRECOGNIZED)
+            .map(state -> create(StoredPayout.newBuilder().setState(state)))
+            .toArray(PayoutSummary[]::new);
+
+    /** Returns the summary that all rows in {@code state} share, unless they {@linkplain PayoutRow#hasRareFields have rare fields}. */
+    static PayoutSummary getOrdinary(PayoutState state) {
+        return ORDINARY_SUMMARIES[state.ordinal()];
+    }
+
     public static PayoutSummary create(StoredPayoutOrBuilder payout) {
         return create(payout, PayoutLifecycle.from(payout));
     }
@@ -49,7 +60,6 @@ public record PayoutSummary(
                 payout.getState(),
                 payout.getGapStatus(),
                 payout.getLedgersCount(),
-                payout.getBody().size(),
                 PayoutRules.isAwaitingReceipt(payout),
                 payout.getGapStatus() == GapStatus.UNRESOLVED && !payout.hasResolvedBy() && !payout.hasCancelledBy(),
                 payout.getLateReceipt(),

@@ -87,4 +87,10 @@ public interface ShardRows {
 
     /** Ends a chunk. The caller must hold no mutable row. */
     void finishChunk();
+
+    /** Loads the payouts of {@code idempotencyKeys} into the processor's cache, as far as they are in memory. It changes nothing. */
+    void touchPayouts(List<String> idempotencyKeys, boolean touchesAccounts);
+
+    /** As {@link #touchPayouts}, for rows that are about to be inserted. */
+    void touchNewPayouts(List<PayoutRow> payouts);
 }

@@ -74,8 +74,10 @@ public final class TableRows implements ShardRows {
             StoredPayoutOrBuilder current, RecordStamp stamp, FeedPolicy feed, Consumer<StoredPayout.Builder> change) {
         PayoutRow payout = openForUpdate(current);
         PayoutSummary before = payout.getSummary();
+        int bodyBytes = payout.getBody().size();
         countIfUnclaimed(payout, -1);
         payout.editFields(change);
+        state.tables.payouts.addDirtyBytes(Math.max(0, payout.getBody().size() - bodyBytes));
         countIfUnclaimed(payout, 1);
         addVersion(payout, before, stamp, feed);
     }
@@ -101,12 +103,32 @@ public final class TableRows implements ShardRows {
         PayoutEvidence evidence = payout.getEvidence();
         requireNonNull(state.tables.accounts.findForUpdate(evidence.getAccountId()), "A payout has no account")
                 .movePayout(evidence, before.state(), payout.getState(), stamp);
-        state.tables.payouts.addDirtyBytes(Math.max(0, payout.getBody().size() - before.bodyBytes()));
         updateAggregates(before, payout, stamp);
         // An unresolved entry is about to change again, even if it has its receipt.
         if (!payout.getReceiptId().isEmpty() && !payout.getBody().isEmpty() && payout.getLedgersCount() == 0) {
             finishedPayouts.add(evidence);
         }
+    }
+
+    @Override
+    public void touchPayouts(List<String> idempotencyKeys, boolean touchesAccounts) {
+        List<PayoutRow> payouts = new ArrayList<>(idempotencyKeys.size());
+        state.tables.payouts.touchRows(idempotencyKeys, payouts);
+        List<String> accountIds = PayoutRow.touchRows(payouts);
+        if (touchesAccounts) {
+            touchAccounts(accountIds);
+        }
+    }
+
+    @Override
+    public void touchNewPayouts(List<PayoutRow> payouts) {
+        touchAccounts(PayoutRow.touchRows(payouts));
+    }
+
+    private void touchAccounts(List<String> accountIds) {
+        List<Account> accounts = new ArrayList<>(accountIds.size());
+        state.tables.accounts.touchRows(accountIds, accounts);
+        Account.touchRows(accounts);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredAccount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** The mutable form of a {@link StoredAccount}. Every payout decodes and encodes one, so that builds no message. */
 public final class Account implements RowWriter.Encodable {
@@ -53,6 +54,15 @@ public final class Account implements RowWriter.Encodable {
         writer.writeBytes(StoredAccount.NEWEST_KEY_FIELD_NUMBER, newestKey);
         writer.writeVarint(StoredAccount.VERSION_EPOCH_FIELD_NUMBER, versionEpoch);
         writer.writeVarint(StoredAccount.VERSION_FIELD_NUMBER, version);
+    }
+
+    /** {@linkplain MemoryLoads Touches} what changing and encoding {@code accounts} reads. */
+    public static void touchRows(List<Account> accounts) {
+        long sum = 0;
+        for (Account account : accounts) {
+            sum += account.version + account.newestKey.length + account.totals.getFirstCount();
+        }
+        MemoryLoads.keepResult(sum);
     }
 
     public String getNewestKey() {

@@ -1,8 +1,6 @@
 package dev.payoutdb.server.node.state.store;
 
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,16 +16,12 @@ public final class KeyIndex implements WriteBackTable {
     private static final int RANGE_BITS = 13;
     private static final int MAX_RANGES_PER_SCAN = 8;
     private static final int LOAD_PAGE_ROWS = 10_000;
-    private static final int ENTRY_BYTES = 80;
-
-    /** A smaller table would shrink and grow again with every batch. */
-    private static final int MIN_NEW_KEY_CAPACITY = 1_024;
 
     private final PositionTable<String> table;
     private final NavigableMap<Long, Integer> rowCountByRange = new TreeMap<>();
 
     /** Insertions that the table lacks. Most are deleted again before a scan or a write needs them in order. */
-    private Long2ObjectMap<String> newKeys = new Long2ObjectOpenHashMap<>(MIN_NEW_KEY_CAPACITY);
+    private final PositionMap newKeys = new PositionMap();
 
     public KeyIndex(PositionTable<String> table) {
         this.table = table;
@@ -43,29 +37,26 @@ public final class KeyIndex implements WriteBackTable {
     }
 
     public void insert(long position, String idempotencyKey) {
-        newKeys.put(position, idempotencyKey);
+        newKeys.putKey(position, idempotencyKey);
     }
 
     public void delete(long position) {
-        if (newKeys.remove(position) == null) {
+        if (!newKeys.removeKey(position)) {
             table.delete(position);
             addToCount(position, -1);
         }
     }
 
     private void moveNewKeysToTable() {
-        if (!newKeys.isEmpty()) {
-            newKeys.keySet().longStream().sorted().forEach(position -> {
-                table.insert(position, newKeys.get(position));
-                addToCount(position, 1);
-            });
-            newKeys = new Long2ObjectOpenHashMap<>(MIN_NEW_KEY_CAPACITY);
-        }
+        newKeys.drainKeys((key, position) -> {
+            table.insert(position, key);
+            addToCount(position, 1);
+        });
     }
 
     @Override
     public long getDirtyBytes() {
-        return table.getDirtyBytes() + (long) newKeys.size() * ENTRY_BYTES;
+        return table.getDirtyBytes() + newKeys.estimateBytes();
     }
 
     @Override
@@ -106,7 +97,7 @@ public final class KeyIndex implements WriteBackTable {
     }
 
     public @Nullable String find(long position) {
-        String key = newKeys.get(position);
+        String key = newKeys.findKey(position);
         return key != null || !rowCountByRange.containsKey(position >> RANGE_BITS) ? key : table.find(position);
     }
 }

@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.state.store;
 
+import static dev.payoutdb.server.node.state.store.RowGeneration.NO_ENTRY;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -152,11 +154,12 @@ public final class RowTable<M, I> implements WriteBackTable {
     /** Has only keys that neither generation has, so that the store's row is current. A change removes its key. */
     private final Map<String, Slot<I>> readAhead = new HashMap<>();
 
-    // The open generation and then the frozen one. The first of these four that has a key has its current row.
-    private Map<String, M> dirty = new HashMap<>();
-    private PackedRows packed = new PackedRows();
-    private Map<String, I> frozen = new HashMap<>();
-    private PackedRows frozenPacked = new PackedRows();
+    // The first of these three that has a key has its current row.
+    private RowGeneration<M> open = new RowGeneration<>();
+    /** The rows of the frozen generation that the writing thread encodes. */
+    private Map<String, I> frozenUnencoded = new HashMap<>();
+
+    private RowGeneration<M> frozen = new RowGeneration<>();
 
     private long dirtyBytes;
     private long storeReadCount;
@@ -175,39 +178,52 @@ public final class RowTable<M, I> implements WriteBackTable {
 
     @Nullable
     public I find(String key) {
-        M row = dirty.get(key);
-        return row == null ? findClean(key) : codec.freezer().apply(row);
+        int entry = open.findEntry(key);
+        M row = open.findRow(entry);
+        return row == null ? findClean(key, entry) : codec.freezer().apply(row);
     }
 
     @Nullable
     public M findDirty(String key) {
-        return dirty.get(key);
+        return open.findRow(open.findEntry(key));
     }
 
     /** Returns a row that has no mutable form. */
     @Nullable
     public I findClean(String key) {
-        Slot<I> slot = readAhead.isEmpty() ? null : readAhead.get(key);
-        if (slot != null && slot.isLoaded) {
-            storeReadCount++;
-            return slot.row;
-        }
-        byte[] keyBytes = StateLayout.encodeString(key);
-        I row = findInGenerations(key, keyBytes);
-        if (row != null) {
-            return row;
-        }
-        storeReadCount++;
-        return decodeRow(store.get(prependPrefix(prefix, keyBytes)));
+        return findClean(key, open.findEntry(key));
     }
 
-    private @Nullable I findInGenerations(String key, byte[] keyBytes) {
-        int hash = PackedRows.computeHash(keyBytes);
-        I row = decodeRow(packed.get(keyBytes, hash));
-        if (row == null && !frozen.isEmpty()) {
-            row = frozen.get(key);
+    private @Nullable I findClean(String key, int openEntry) {
+        I row = findInGenerations(key, openEntry);
+        return row != null ? row : readStoredRow(key);
+    }
+
+    private @Nullable I findInGenerations(String key, int openEntry) {
+        if (openEntry != NO_ENTRY) {
+            return decodeRow(open.copyValue(openEntry));
         }
-        return row != null ? row : decodeRow(frozenPacked.get(keyBytes, hash));
+        int entry = frozen.findEntry(key);
+        return entry != NO_ENTRY ? decodeRow(frozen.copyValue(entry)) : frozenUnencoded.get(key);
+    }
+
+    private @Nullable I readStoredRow(String key) {
+        storeReadCount++;
+        Slot<I> slot = readAhead.isEmpty() ? null : readAhead.get(key);
+        return slot != null && slot.isLoaded ? slot.row : decodeRow(store.get(encodeKey(key)));
+    }
+
+    /**
+     * {@linkplain MemoryLoads Touches} what a lookup of each of {@code keys} reads.
+     *
+     * @param rows receives most of their mutable rows, and perhaps those of other keys
+     */
+    public void touchRows(List<String> keys, List<M> rows) {
+        int[] hashes = new int[keys.size()];
+        for (int index = 0; index < hashes.length; index++) {
+            hashes[index] = RowGeneration.computeHash(keys.get(index));
+        }
+        frozen.touchSlots(hashes, 0, open.touchEntries(hashes, rows));
     }
 
     public Prefetch createPrefetch() {
@@ -217,17 +233,21 @@ public final class RowTable<M, I> implements WriteBackTable {
     /** Returns the row of {@code key} in its mutable form. Only {@link #add} makes a change of it count. */
     @Nullable
     public M findView(String key) {
-        M row = dirty.get(key);
-        return row != null ? row : findCleanView(key);
+        int entry = open.findEntry(key);
+        M row = open.findRow(entry);
+        return row != null ? row : findCleanView(key, entry);
     }
 
-    private @Nullable M findCleanView(String key) {
-        if (prefetch == null || !prefetch.hasCurrentRow(key)) {
-            return thawRow(findClean(key));
+    private @Nullable M findCleanView(String key, int openEntry) {
+        I newer = findInGenerations(key, openEntry);
+        if (newer != null) {
+            return thawRow(newer);
         }
-        I newer = findInGenerations(key, StateLayout.encodeString(key));
-        storeReadCount += newer == null ? 1 : 0;
-        return newer == null ? prefetch.rows.get(key) : thawRow(newer);
+        if (prefetch == null || !prefetch.hasCurrentRow(key)) {
+            return thawRow(readStoredRow(key));
+        }
+        storeReadCount++;
+        return prefetch.rows.get(key);
     }
 
     private @Nullable M thawRow(@Nullable I row) {
@@ -246,17 +266,18 @@ public final class RowTable<M, I> implements WriteBackTable {
     /** Returns the row of {@code key} for changing. */
     @Nullable
     public M findForUpdate(String key) {
-        M row = dirty.get(key);
+        int entry = open.findEntry(key);
+        M row = open.findRow(entry);
         if (row != null) {
             return row;
         }
-        M clean = findCleanView(key);
+        M clean = findCleanView(key, entry);
         return clean == null ? null : add(key, clean);
     }
 
     /** Adds a row that has no mutable form yet, and returns it. */
     public M add(String key, M row) {
-        dirty.put(key, row);
+        open.addRow(key, row);
         removeReadAhead(key);
         dirtyBytes += codec.weigher().applyAsInt(row);
         return row;
@@ -264,36 +285,39 @@ public final class RowTable<M, I> implements WriteBackTable {
 
     /** Encodes the mutable row of {@code key}, if there is one. Later changes of that object would be lost. */
     public void pack(String key) {
-        M row = dirty.remove(key);
+        int entry = open.findEntry(key);
+        M row = open.findRow(entry);
         if (row != null) {
-            dirtyBytes -= codec.weigher().applyAsInt(row);
-            packRow(key, row);
+            dirtyBytes += weighPackedRow(key, encodeEntry(entry, row))
+                    - codec.weigher().applyAsInt(row);
+            open.releaseRow(entry);
         }
     }
 
-    private void packRow(String key, M row) {
+    /** Returns the length of the encoded row. */
+    @CanIgnoreReturnValue
+    private int encodeEntry(int entry, M row) {
+        writer.clear();
         if (row instanceof RowWriter.Encodable encodable) {
-            writer.clear();
             encodable.writeRow(writer);
-            putPacked(key, writer.getBuffer(), writer.getLength());
         } else {
-            byte[] encoded = codec.encoder().apply(codec.freezer().apply(row));
-            putPacked(key, encoded, encoded.length);
+            writer.writeRawBytes(codec.encoder().apply(codec.freezer().apply(row)));
         }
+        open.setEncodedRow(entry, writer.getBuffer(), writer.getLength());
+        return writer.getLength();
     }
 
     /** Adds a row that has no mutable form, and is unlikely to change. */
     public void addPacked(String key, I row) {
         removeReadAhead(key);
         byte[] encoded = codec.encoder().apply(row);
-        putPacked(key, encoded, encoded.length);
+        open.addEncodedRow(key, encoded, encoded.length);
+        dirtyBytes += weighPackedRow(key, encoded.length);
     }
 
-    private void putPacked(String key, byte[] encoded, int byteCount) {
-        packed.put(StateLayout.encodeString(key), encoded, byteCount);
-        // A write copies its rows twice outside the heap. Packed rows fit a generation most densely, so they weigh
-        // more.
-        dirtyBytes += PACKED_ROW_OVERHEAD_BYTES + (key.length() + byteCount) * 7L / 4;
+    /** A write copies its rows twice outside the heap. Packed rows fit a generation most densely, so they weigh more. */
+    private static long weighPackedRow(String key, int byteCount) {
+        return PACKED_ROW_OVERHEAD_BYTES + (key.length() + byteCount) * 7L / 4;
     }
 
     private void removeReadAhead(String key) {
@@ -308,12 +332,7 @@ public final class RowTable<M, I> implements WriteBackTable {
     }
 
     private boolean isInMemory(String key) {
-        byte[] keyBytes = StateLayout.encodeString(key);
-        int hash = PackedRows.computeHash(keyBytes);
-        return dirty.containsKey(key)
-                || packed.contains(keyBytes, hash)
-                || frozen.containsKey(key)
-                || frozenPacked.contains(keyBytes, hash);
+        return open.findEntry(key) != NO_ENTRY || frozen.findEntry(key) != NO_ENTRY || frozenUnencoded.containsKey(key);
     }
 
     /** Prepares a read of those of {@code keys} that are not in memory, or of none if a sample has no such key. */
@@ -358,9 +377,9 @@ public final class RowTable<M, I> implements WriteBackTable {
         };
         store.scan(startKey, endKey, limit).forEach(row -> collector.accept(row.key()));
         Consumer<String> encoder = key -> collector.accept(encodeKey(key));
-        frozenPacked.forEachKey(encoder);
-        packed.forEachKey(encoder);
-        Iterables.concat(frozen.keySet(), dirty.keySet()).forEach(encoder);
+        frozen.forEachKey(encoder);
+        open.forEachKey(encoder);
+        frozenUnencoded.keySet().forEach(encoder);
         return keys.stream()
                 .map(key -> new String(key, 1, key.length - 1, StandardCharsets.UTF_8))
                 .toList();
@@ -379,21 +398,22 @@ public final class RowTable<M, I> implements WriteBackTable {
     @Override
     public Iterable<Mutation> freezeGeneration() {
         Map<String, I> generation = new HashMap<>();
-        dirty.forEach((key, row) -> {
+        open.updateIndex();
+        for (int entry = 0; entry < open.getEntryCount(); entry++) {
+            M row = open.findRow(entry);
             if (row instanceof RowWriter.Encodable) {
-                packRow(key, row);
-            } else {
-                generation.put(key, codec.freezer().apply(row));
-                packed.remove(StateLayout.encodeString(key));
+                encodeEntry(entry, row);
+            } else if (row != null) {
+                generation.put(open.getKey(entry), codec.freezer().apply(row));
             }
-        });
-        PackedRows packedGeneration = packed;
-        dirty = new HashMap<>();
+            open.releaseRow(entry);
+        }
+        RowGeneration<M> packedGeneration = open;
         writtenCount = frozenCount++;
-        packed = frozenPacked;
-        packed.clear();
-        frozen = generation;
-        frozenPacked = packedGeneration;
+        open = frozen;
+        open.clear();
+        frozenUnencoded = generation;
+        frozen = packedGeneration;
         dirtyBytes = 0;
         // The memtable resumes each insertion from the previous one, so sorted keys avoid most of its cache misses.
         return Iterables.concat(

@@ -98,6 +98,11 @@ public final class TotalSet {
         return empty;
     }
 
+    /** Returns the count of an arbitrary group. */
+    long getFirstCount() {
+        return first == null ? 0 : first.count;
+    }
+
     public long count(BiPredicate<PayoutState, GapStatus> filter) {
         long count = 0;
         for (Group group = first; group != null; group = group.next) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state.transitions;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.SendStatus;
 import dev.payoutdb.core.payout.Rejections;
@@ -8,6 +9,7 @@ import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.Refusal;
 import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.core.proto.StoredBatch;
@@ -40,6 +42,7 @@ final class OutboxTransitions {
         if (!state.permits(ShardOperation.SEND)) {
             return;
         }
+        rows.touchPayouts(batch.getIdempotencyKeysList(), false);
         OutboxBatch.Builder admitted = batch.toBuilder().clearIdempotencyKeys();
         for (String key : batch.getIdempotencyKeysList()) {
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
@@ -71,6 +74,7 @@ final class OutboxTransitions {
     }
 
     void applyOutcome(BatchOutcome outcome, RecordStamp stamp) {
+        rows.touchPayouts(Lists.transform(outcome.getReceiptsList(), Receipt::getIdempotencyKey), true);
         outcome.getReceiptsList().forEach(receipt -> results.applyReceipt(receipt, stamp));
         outcome.getConflictsList().forEach(conflict -> results.applyConflict(conflict, stamp));
         if (outcome.getFalseRefusalVersion() > rows.getHeader().getFalseRefusalVersion()) {

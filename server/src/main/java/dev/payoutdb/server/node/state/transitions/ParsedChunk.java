@@ -17,7 +17,7 @@ import java.util.List;
  * A chunk's records, which are read in place on any thread, and are applied once. A claim builds no message, and a payout only its
  * evidence, whose bytes it shares with the chunk.
  */
-public record ParsedChunk(LogChunk chunk, List<Entry> entries) {
+public record ParsedChunk(LogChunk chunk, List<Entry> entries, List<PayoutRow> newPayouts) {
     public sealed interface Entry {}
 
     public record Claim(String idempotencyKey, String accountId) implements Entry {}
@@ -35,15 +35,20 @@ public record ParsedChunk(LogChunk chunk, List<Entry> entries) {
             CodedInputStream records = openAliasing(chunk.getEvidence());
             CodedInputStream bodies = openAliasing(chunk.getBodies());
             List<Entry> entries = new ArrayList<>(chunk.getRecordCount());
+            List<PayoutRow> newPayouts = new ArrayList<>();
             try {
                 while (records.readTag() != 0) {
-                    entries.add(readEntry(chunk, records, bodies));
+                    Entry entry = readEntry(chunk, records, bodies);
+                    entries.add(entry);
+                    if (entry instanceof Payout(PayoutRow row)) {
+                        newPayouts.add(row);
+                    }
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(
                         "Cannot parse the chunk at first_position=" + chunk.getFirstPosition(), e);
             }
-            return new ParsedChunk(chunk, entries);
+            return new ParsedChunk(chunk, entries, newPayouts);
         }
 
         private static CodedInputStream openAliasing(ByteString bytes) {

@@ -72,6 +72,7 @@ public final class RecordApplier {
         if (chunk.getBodiesMissing() && header.getFirstBodilessPosition() == 0) {
             header.setFirstBodilessPosition(chunk.getFirstPosition());
         }
+        rows.touchNewPayouts(parsed.newPayouts());
         long position = chunk.getFirstPosition();
         for (ParsedChunk.Entry entry : parsed.entries()) {
             if (!applyEntry(

@@ -56,7 +56,7 @@ class RowTableTest {
             List<Mutation> unwritten = new ArrayList<>();
             Random random = new Random(1);
             for (int step = 0; step < 100_000; step++) {
-                String key = "kë" + random.nextInt(300);
+                String key = createKey(random.nextInt(300));
                 if (random.nextBoolean()) {
                     table.pack(key);
                 } else if (table.findDirty(key) == null && random.nextBoolean()) {
@@ -79,7 +79,8 @@ class RowTableTest {
                             .extracting(mutation -> new String(mutation.key(), UTF_8))
                             .doesNotHaveDuplicates();
                 }
-                String readKey = "kë" + random.nextInt(300);
+                String readKey = createKey(random.nextInt(300));
+                table.touchRows(List.of(key, readKey), new ArrayList<>());
                 assertThat(table.find(readKey)).as("step=%d", step).isEqualTo(expectedRows.get(readKey));
             }
             store.write(unwritten);
@@ -146,6 +147,13 @@ class RowTableTest {
 
         assertThat(describeRows(rows, true)).isEqualTo(expected);
         assertThat(describeRows(rows, false)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    /** The first 32 keys have equal hash codes. */
+    private static String createKey(int index) {
+        return index < 32
+                ? Integer.toBinaryString(32 + index).replace("0", "Aa").replace("1", "BB")
+                : "kë" + index;
     }
 
     private static List<String> describeRows(PackedRows rows, boolean isSorted) {
