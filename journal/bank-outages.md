@@ -77,7 +77,7 @@ Our first form of it let any answered read refute the failure. The known test st
 | **Commit a batch, never hand it over, and send its payout a lag bound and a read later** | The payout shows as `uncertain`, which the runbook excludes from deliveries. It needs no new record, and a later primary gets the usual attestation. The end of such an outage is noticed up to one lag bound later. |
 
 We also counted one refusal as an outage once 5 s had passed without an acceptance. That closes the last gap, and failed 12 cases of `RefusalTest`: one 429 at the end of a payroll then
-stopped all other payouts, and its own took three lag bounds, 15 minutes by default. So two refusals at least 5 s apart are still needed, and the single refusal is a known issue. A pause avoids it.
+stopped all other payouts, and its own took three lag bounds, 15 minutes by default. So two refusals at least 5 s apart are still needed, and the single refusal has [its own rule](#a-single-refusal).
 On a real cluster, an outage of 429s for 18 s paid 0 of 38 manual deliveries twice, and one whose payouts were refused in a single round still paid 1 of 40 twice.
 
 ### A pause
@@ -118,3 +118,25 @@ a successor inherits neither failing submissions nor the time in which only an i
 
 That case fails with the exact rule too. It disconnects the bank for 4 s and a failover, which is a long outage, so it had passed only through the bug. It now has a `min_bank_outage_ms` of 10 s.
 A first version of the exact rule also let seed 2744 pay twice, because the successor could send before any gateway's statement. It now treats the inherited outage as established.
+
+A model that tested this then showed one of those gaps on a real cluster: 429s for 8 s, with a switchover after 4 s, paid 26 of 28 manual deliveries twice. Committing one more sign would have left the others.
+
+| Option | Result |
+|---|---|
+| A successor takes its first failure or refusal for a long outage | It needs no record. But a failover's backlog is the likeliest request to be throttled, and one 429 would stop the shard for 5 minutes. |
+| Commit unavailability at once, instead of after 2 s | One gateway that is down would cause records without end, and each failover meanwhile would wait. |
+| **Commit every sign of an outage when it changes: failing submissions, refusals, and a gateway's unrefuted failure. Count an unavailability that is under way at a promotion as 2.25 s longer.** | A successor continues each as if it had seen it. A bank that throttles now and then costs at most four small records a second. |
+
+The larger gap was one that no script had shown. A successor took a long outage of submissions to have ended at its promotion, and sent one lag bound later, even if the outage had gone on until a moment before.
+A successor whose wall clock is behind still counts an outage as shorter by that difference, which matters only within its first 5 s.
+
+### A single refusal
+
+To an operator, a bank that has refused the last request is down. The resend came one lag bound after the refusal, and a manual delivery just before it was invisible.
+
+| Option | Result |
+|---|---|
+| After the wait, show the payouts as `uncertain` for a second lag bound | Safe, and it doubles the delay of a payroll's last request |
+| **Show them as `uncertain` once 5 s have passed without an acceptance** | They are pending for no longer than in a short outage, and the delay stays one lag bound. It is also true: until the lookup, the bank may have them. |
+
+We had rejected this, because every throttled end of a payroll would raise the critical `uncertain_payouts`. The primary now counts those payouts, and the alarm leaves them out while their lookup is not late.

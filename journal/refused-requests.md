@@ -58,3 +58,17 @@ whose receipts lag by more than the [lag bound](bugs/overtaken-false-refusal-pay
 A batch of 0.3.0 names no provider, so it is attributed to the first one in force. If `provider.url` changed with the upgrade, the new bank's empty
 answers would have proved it unsent under `provider_request_bound_ms`. No stored data can tell whether the URL changed, so the bound now
 never applies to such a batch. Those payouts need an operator, as they do without the bound.
+
+## The wait across a failover
+
+One 429 delayed its payouts by 301 s, and each failover began that wait again.
+
+| Option | Result |
+|---|---|
+| Count from the timestamp of the refusal's record | It needs no memory, but a successor whose clock is ahead would resend early, and could pay twice. |
+| The primary commits the time that has passed | One more record for each refusal and interval. |
+| **Every node notes on its monotonic clock when it first applied the refusal** | Chosen. It can only be late. |
+
+A restarted node, or one that lacked the record, waits in full. A first version scanned the open batches at most once a second, after a record. An idle follower then never saw the refusal, and the test failed.
+
+Lowering `receipt_lag_bound_ms` was the only way to shorten the wait, and it also shortened the wait after a restore. `refusal_lag_bound_ms` is therefore separate, and is a value in force.

@@ -418,3 +418,5 @@ A model that had written none of them read the changes of the tests and the simu
 | `ReceiptLagTest`, an ordinary failover | Its set-up was a [long outage](bank-outages.md). | A longer `min_bank_outage_ms`, and a second case with the defaults. |
 | `PayAfterRestartIT` | Its visibility delay hid a receipt that the gateways had sometimes taken as an anchor, so they refused the bank. | The delay is set before that payout. |
 | The demo's fourth scene | The background load repeated a request, which recovered and paid an entry between the reads of the ledger and the bank. | The bank is read first. |
+
+`RefusalTest.paysOtherPayoutsWhileARefusedOneIsPending` expected `pending` after 20 s without an acceptance, which [could pay twice](bank-outages.md#a-single-refusal). Its replacement keeps those three cases with `uncertain`, and adds three with an acceptance after 2 s that stay `pending`.

@@ -100,6 +100,12 @@ public enum Setting {
     MAX_IN_FLIGHT_PAYOUTS(32_000, 1, 1_000_000),
     /** How long after a refusal of a written request its keys are first looked up. A resend also waits for the lag bound. */
     REFUSAL_LOOKUP_DELAY_MS(1_000, 0, 3_600_000),
+    /**
+     * The provider's contractual bound on the delay of a refused request's receipts, or 0 for the lag bound. It lets throttled
+     * payouts be sent again sooner. It is off because a provider that breaks it is paid twice, so set it only from a contract.
+     * See journal/refused-requests.md.
+     */
+    REFUSAL_LAG_BOUND_MS(0, 0, 7L * 86_400_000),
     /** After the provider has processed a refused request, no refused payout is sent again until this is raised. */
     REFUSAL_TRUST_VERSION(1, 1, Integer.MAX_VALUE),
     /** The longest time until a provider that states no bound shows a request's receipts. See journal/receipt-lag.md. */

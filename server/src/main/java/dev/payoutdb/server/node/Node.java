@@ -33,6 +33,7 @@ import dev.payoutdb.server.node.shard.ForkDetector;
 import dev.payoutdb.server.node.shard.HistoryGuard;
 import dev.payoutdb.server.node.shard.LoadCounter;
 import dev.payoutdb.server.node.shard.ObserverTable;
+import dev.payoutdb.server.node.shard.RefusalTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.apply.StateMachine;
@@ -101,7 +102,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 historyGuard,
                 new ForkDetector(() -> log.getPointAt(log.getCommittedPosition()), environment.loop()::monotonicMillis),
                 new ObserverTable(environment),
-                new LoadCounter());
+                new LoadCounter(),
+                RefusalTimes.observeState(stateMachine.getState(), environment.loop()::monotonicMillis));
         nodeScope = context.createScope();
         roleScope = context.createScope();
         snapshotLoader = new SnapshotLoader(context, nodeScope, store);

@@ -560,6 +560,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
                 .setAwaitsFirstRead(state.getLedgers().awaitsFirstRead())
                 .setDelayedPayoutCount(outbox.countDelayedPayouts())
+                .setDelayedUncertainCount(outbox.countDelayedUncertainPayouts())
                 .setOldestDueAgeMs(outbox.getOldestDueAgeMs())
                 .setPauseVersion(OperatorActions.computePauseVersion(header.getLastPause()))
                 .setPauseAgeMs(context.stateMachine().getPauseAgeMs());

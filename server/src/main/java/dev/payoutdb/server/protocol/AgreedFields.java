@@ -38,6 +38,7 @@ public final class AgreedFields {
     private static final List<Setting> SETTINGS = List.of(
             Setting.PROVIDER_REQUEST_BOUND_MS,
             Setting.RECEIPT_LAG_BOUND_MS,
+            Setting.REFUSAL_LAG_BOUND_MS,
             Setting.REFUSAL_TRUST_VERSION,
             Setting.REMOTE_BODIES_ENABLED);
     private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
@@ -69,10 +70,11 @@ public final class AgreedFields {
                         .collect(Collectors.joining(" ")));
         fields.put(SIGN_OFF, topology.isManualSignOff() ? "manual" : "auto");
         SETTINGS.forEach(setting -> fields.put(formatField(setting), Long.toString(topology.getSetting(setting))));
-        // Data of release 0.4.0 lacks this field, and its restore must not ask for a confirmation of the default.
-        fields.remove(
-                formatField(Setting.RECEIPT_LAG_BOUND_MS),
-                Long.toString(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue()));
+        // Data of earlier releases lacks these fields, and its restore must not ask for a confirmation of their
+        // defaults.
+        for (Setting setting : List.of(Setting.RECEIPT_LAG_BOUND_MS, Setting.REFUSAL_LAG_BOUND_MS)) {
+            fields.remove(formatField(setting), Long.toString(setting.getDefaultValue()));
+        }
         topology.getNodes(shard).forEach(node -> fields.put(NODE_PREFIX + node.name(), node.site()));
         topology.getProcesses(ProcessKind.WITNESS).stream()
                 .sorted(Comparator.comparing(ProcessSpec::name))

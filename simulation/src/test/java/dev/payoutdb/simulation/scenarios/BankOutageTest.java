@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -153,6 +154,45 @@ class BankOutageTest extends Scenario {
         setBankConnected(true);
 
         assertPaidByTheManualReceipts();
+    }
+
+    @SeededTest
+    void waitsAfterAnOutageWhoseStartOnlyTheEarlierPrimarySaw(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        runOutage(1_800);
+        long promotionMs = timePromotion(firstPrimary::crash);
+        cluster.runFor(3_500 - promotionMs);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 4000", "false, 4000", "true, 12000", "false, 12000"})
+    void continuesAnOutageOfSubmissionsAfterAFailover(boolean areRefused, long failoverAtMs) {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setFaults(areRefused ? BankFaults.createRefusals(1, 0, 0) : BankFaults.createLostRequests());
+        writePayoutsFor(failoverAtMs);
+        awaitPromotionAfter(firstPrimary::crash);
+        writePayoutsFor(3_500);
+        writePayouts(30);
+        writeRequests();
+        cluster.runFor(failoverAtMs - 4_000);
+        payManually(LAG_BOUND_MS);
+
+        bank.clearFaults();
+
+        cluster.runFor(2 * LAG_BOUND_MS);
+        assertPaidByTheManualReceipts();
+    }
+
+    private void writePayoutsFor(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 250) {
+            writePayout();
+            cluster.runFor(250);
+        }
     }
 
     @SeededTest
@@ -508,7 +548,6 @@ class BankOutageTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "One refused request is no outage", withExceptions = AssertionError.class)
     void waitsForTheLagBoundAfterTheResendOfASingleRefusalIsDue() {
         runSetUp(() -> {
             startWithRareReads(SEED, LAG_BOUND_MS);

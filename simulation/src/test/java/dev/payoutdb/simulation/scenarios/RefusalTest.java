@@ -249,20 +249,28 @@ class RefusalTest extends Scenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 32000", "1, 32000", "0, 1"})
-    void paysOtherPayoutsWhileARefusedOneIsPending(int laterShard, int maxInFlightPayouts) {
+    @CsvSource({
+        "0, 32000, 2000, PENDING",
+        "1, 32000, 2000, PENDING",
+        "0, 1, 2000, PENDING",
+        "0, 32000, 20000, UNCERTAIN",
+        "1, 32000, 20000, UNCERTAIN",
+        "0, 1, 20000, UNCERTAIN"
+    })
+    void paysOtherPayoutsWhileARefusedOneWaits(
+            int laterShard, int maxInFlightPayouts, long idleMs, PayoutState expectedState) {
         startWithDefaultLagBound(
                 new ClusterConfig().setShardCount(2).set(Setting.MAX_IN_FLIGHT_PAYOUTS, maxInFlightPayouts));
         String key = writeThrottledPayout(0);
-        assertNotBatchedAgain(key, 20_000);
+        assertNotBatchedAgain(key, idleMs);
         assertThat(firstPrimary.listConditionCodes()).contains("refusal_unverified");
 
         for (int index = 0; index < 5; index++) {
             awaitState(write(createSession(), clients.createRequest(laterShard, laterShard)), PayoutState.PAID);
         }
 
-        assertNotBatchedAgain(key, LAG_BOUND_MS - 40_000);
-        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PENDING);
+        assertNotBatchedAgain(key, LAG_BOUND_MS - 20_000 - idleMs);
+        assertThat(readPayout(key).getState()).isEqualTo(expectedState);
         awaitState(key, PayoutState.PAID);
     }
 
@@ -280,6 +288,33 @@ class RefusalTest extends Scenario {
         bank.overrideLookups(null);
         awaitState(key, PayoutState.PAID);
         assertThat(hasCondition).isEqualTo(expectsCondition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesTheWaitAfterAFailover(boolean isClockAhead) {
+        startWithDefaultLagBound(new ClusterConfig());
+        String key = writeThrottledPayout(0);
+        assertNotBatchedAgain(key, LAG_BOUND_MS / 2);
+        if (isClockAhead) {
+            cluster.getNodes(0).stream()
+                    .filter(node -> !node.equals(firstPrimary))
+                    .forEach(node -> node.getLoop().stepWallClock(LAG_BOUND_MS));
+        }
+
+        long promotionMs = timePromotion(firstPrimary::crash);
+
+        assertNotBatchedAgain(key, LAG_BOUND_MS / 2 - promotionMs - 1_000);
+        awaitState(key, PayoutState.PAID);
+    }
+
+    @Test
+    void resendsAfterTheBoundOfRefusals() {
+        startWithDefaultLagBound(new ClusterConfig().set(Setting.REFUSAL_LAG_BOUND_MS, 10_000));
+        String key = writeThrottledPayout(0);
+
+        assertNotBatchedAgain(key, 9_000);
+        awaitState(key, PayoutState.PAID);
     }
 
     @Test

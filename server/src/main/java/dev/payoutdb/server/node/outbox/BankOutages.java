@@ -42,6 +42,9 @@ public final class BankOutages {
     /** The first statement of unavailability since {@link #availableUntilMs}. */
     private long unavailableSinceMs = Long.MAX_VALUE;
 
+    private final long startedAtMs;
+    private long unseenStartMs;
+
     private long earlierReadAfterMs = NEVER_MS;
 
     /** As {@link #earlierReadAfterMs}, without the short outages. */
@@ -50,8 +53,14 @@ public final class BankOutages {
     /** Starts with a bank that was available until {@code availableUntilMs}, and needs no read for that time. */
     public BankOutages(long availableUntilMs) {
         this.availableUntilMs = availableUntilMs;
+        startedAtMs = availableUntilMs;
         previousUntilMs = availableUntilMs;
         availableSinceMs = availableUntilMs;
+    }
+
+    /** Counts an outage that is under way at the start as {@code durationMs} longer, because an earlier primary may have seen that much. */
+    void allowForUnseenStart(long durationMs) {
+        unseenStartMs = durationMs;
     }
 
     long getAvailableUntilMs() {
@@ -115,7 +124,8 @@ public final class BankOutages {
     }
 
     private long getLastOutageMs() {
-        return availableSinceMs - Math.min(previousUntilMs, firstFailureAtMs);
+        return availableSinceMs
+                - Math.min(previousUntilMs - (previousUntilMs == startedAtMs ? unseenStartMs : 0), firstFailureAtMs);
     }
 
     /** As {@link #getReadAfterMs}, without the outages that were shorter than {@code minOutageMs}. */

@@ -22,6 +22,12 @@ public final class BatchSizeLimit {
         return consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES;
     }
 
+    /** Continues the failures that an earlier primary has seen. */
+    void startFailing() {
+        consecutiveFailureCount = MAX_CONSECUTIVE_FAILURES;
+        maxPayouts = 1;
+    }
+
     /** Returns whether a batch may be formed now. While requests fail, one may in each interval. */
     boolean takePermit(long nowMs) {
         if (maxPayouts > 1) {

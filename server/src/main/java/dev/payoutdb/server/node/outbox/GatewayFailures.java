@@ -45,6 +45,10 @@ final class GatewayFailures {
         return failedSinceMs == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(reportedAtMs);
     }
 
+    long getFailedSinceMs() {
+        return failedSinceMs;
+    }
+
     boolean hasFailedSince(long timeMs) {
         return failedSinceMs <= timeMs;
     }

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.outbox;
 
 import static dev.payoutdb.server.node.outbox.BankOutages.NEVER_MS;
+import static dev.payoutdb.server.node.outbox.OutageTimes.ABSENT_MS;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.BankAvailability;
@@ -64,7 +65,7 @@ public final class OutageGuard {
     private ReceiptPage statedLagBound = ReceiptPage.getDefaultInstance();
 
     private long coveredUntilMs = NEVER_MS;
-    private long failingSinceMs = Long.MAX_VALUE;
+    private long failingSinceMs = ABSENT_MS;
 
     /** The payouts up to this commit position wait for the read at {@link #getHeldUntilMs}. It is 0 if none does. */
     private long heldPosition;
@@ -90,10 +91,11 @@ public final class OutageGuard {
     private long ownReadAfterMs = NEVER_MS;
 
     /** The first and the last refusal since the bank last accepted a request. */
-    private long firstRefusalAtMs = Long.MAX_VALUE;
+    private long firstRefusalAtMs = ABSENT_MS;
 
     private long lastRefusalAtMs = NEVER_MS;
 
+    private OutageTimes committedTimes = new OutageTimes(ABSENT_MS, ABSENT_MS, ABSENT_MS, ABSENT_MS, ABSENT_MS);
     private boolean isAppending;
 
     private boolean wasBankUnused;
@@ -109,23 +111,38 @@ public final class OutageGuard {
 
     void start(Scope scope, LogReader reader) {
         logReader = reader;
-        UnreadOutage inherited = state.getHeader().getBank().getUnreadOutage();
-        long outageSinceMs = state.getHeader().getBank().getOutageSinceMs();
-        long outageMs = outageSinceMs == 0 ? 0 : context.getWallClockMs() - outageSinceMs;
-        if (inherited != UnreadOutage.NO_UNREAD_OUTAGE || outageSinceMs != 0) {
-            long nowMs = context.getMonotonicMs();
-            outages = new BankOutages(inherited == UnreadOutage.LONG_OUTAGE ? NEVER_MS : nowMs - Math.max(1, outageMs));
-            outages.establishOutage(nowMs);
-            if (inherited == UnreadOutage.LONG_OUTAGE) {
-                // The outage may go on, and only idle gateways may have stated their availability.
-                failures.recordFailure(NEVER_MS, nowMs - REFUTATION_DELAY_MS);
-            }
-        }
+        inheritOutage(state.getHeader().getBank());
         checkedPosition = state.getApplied().getPosition();
         nextCheckedPosition = checkedPosition;
 
         scope.repeat(CHECK_INTERVAL_MS, this::commitUnreadOutage);
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
+    }
+
+    private void inheritOutage(StoredBank stored) {
+        long nowMs = context.getMonotonicMs();
+        committedTimes = OutageTimes.fromSigns(stored.getOutageSigns(), context);
+        boolean isLong = stored.getUnreadOutage() == UnreadOutage.LONG_OUTAGE;
+        if (stored.getUnreadOutage() != UnreadOutage.NO_UNREAD_OUTAGE
+                || committedTimes.unavailableSinceMs() != ABSENT_MS) {
+            outages = new BankOutages(isLong ? NEVER_MS : Math.min(nowMs - 1, committedTimes.unavailableSinceMs()));
+            outages.establishOutage(nowMs);
+        } else {
+            outages.allowForUnseenStart(MIN_UNFINISHED_OUTAGE_MS + CHECK_INTERVAL_MS);
+        }
+        if (isLong || committedTimes.unansweredSinceMs() != ABSENT_MS) {
+            // The outage may go on, and only idle gateways may have stated their availability.
+            failures.recordFailure(isLong ? NEVER_MS : committedTimes.unansweredSinceMs(), nowMs - REFUTATION_DELAY_MS);
+        }
+        failingSinceMs = Math.min(failingSinceMs, committedTimes.failingSinceMs());
+        if (committedTimes.refusedSinceMs() != ABSENT_MS) {
+            firstRefusalAtMs = Math.min(firstRefusalAtMs, committedTimes.refusedSinceMs());
+            lastRefusalAtMs = Math.max(lastRefusalAtMs, committedTimes.refusedUntilMs());
+        }
+    }
+
+    boolean areSubmissionsFailing() {
+        return failingSinceMs != ABSENT_MS;
     }
 
     /** Records a gateway's statement about the provider in force. */
@@ -164,7 +181,7 @@ public final class OutageGuard {
                 ownReadAfterMs = nowMs;
             }
         }
-        failingSinceMs = areFailing ? Math.min(failingSinceMs, nowMs) : Long.MAX_VALUE;
+        failingSinceMs = areFailing ? Math.min(failingSinceMs, nowMs) : ABSENT_MS;
     }
 
     void recordPull() {
@@ -186,7 +203,7 @@ public final class OutageGuard {
         if (areAllSubmissionsRefused()) {
             outages.requireReadAfter(context.getMonotonicMs() + getBounds().lagBoundMs());
         }
-        firstRefusalAtMs = Long.MAX_VALUE;
+        firstRefusalAtMs = ABSENT_MS;
         recordAnswer();
     }
 
@@ -340,28 +357,35 @@ public final class OutageGuard {
         lastLongOutageAtMs = isLong ? nowMs : lastLongOutageAtMs;
         UnreadOutage outage =
                 isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
-        long outageSinceMs = isLong ? 0 : computeOutageSinceMs();
-        StoredBank stored = state.getHeader().getBank();
-        if (!isAppending && (outage != stored.getUnreadOutage() || outageSinceMs != stored.getOutageSinceMs())) {
+        OutageTimes times = getOutageTimes(isLong);
+        if (!isAppending
+                && (outage != state.getHeader().getBank().getUnreadOutage() || !times.equals(committedTimes))) {
             isAppending = true;
+            committedTimes = times;
             commitLog.awaitApplied(
                     commitLog.append(LogRecord.newBuilder()
                             .setBankUpdate(BankUpdate.newBuilder()
                                     .setUnreadOutage(outage)
-                                    .setOutageSinceMs(outageSinceMs))),
+                                    .setOutageSigns(times.toSigns(context)))),
                     () -> isAppending = false);
         }
     }
 
-    /** Returns the wall-clock start of an unfinished outage, so that a later primary counts all of it, or 0 without one. */
-    private long computeOutageSinceMs() {
-        long nowMs = context.getMonotonicMs();
-        long durationMs = nowMs - outages.getAvailableUntilMs();
-        long storedSinceMs = state.getHeader().getBank().getOutageSinceMs();
-        if (storedSinceMs != 0) {
-            return durationMs >= MIN_UNFINISHED_OUTAGE_MS ? storedSinceMs : 0;
-        }
-        return outages.isUnavailableSince(nowMs - MIN_UNFINISHED_OUTAGE_MS) ? context.getWallClockMs() - durationMs : 0;
+    /** A long outage implies the signs that only lead to one. Failing or refused submissions also say how it ends. */
+    private OutageTimes getOutageTimes(boolean isLong) {
+        long thresholdMs = context.getMonotonicMs() - MIN_UNFINISHED_OUTAGE_MS;
+        boolean isUnavailable = outages.isUnavailableSince(thresholdMs)
+                || (committedTimes.unavailableSinceMs() != ABSENT_MS && outages.getAvailableUntilMs() <= thresholdMs);
+        return new OutageTimes(
+                isUnavailable && !isLong ? outages.getAvailableUntilMs() : ABSENT_MS,
+                failingSinceMs,
+                firstRefusalAtMs,
+                firstRefusalAtMs == ABSENT_MS
+                        ? ABSENT_MS
+                        : Math.min(
+                                lastRefusalAtMs,
+                                firstRefusalAtMs + context.getSetting(Setting.MIN_BANK_OUTAGE_MS) + CHECK_INTERVAL_MS),
+                isLong ? ABSENT_MS : failures.getFailedSinceMs());
     }
 
     private void reportConditions(Conditions.Sink sink) {

@@ -106,6 +106,9 @@ public final class Outbox implements StateListener {
     public void start(OutageGuard.LogReader logReader, ReplacementGate.FailureChecker failureChecker) {
         replacements.setChecker(failureChecker);
         outageGuard.start(scope, logReader);
+        if (outageGuard.areSubmissionsFailing()) {
+            sizeLimit.startFailing();
+        }
         started = true;
         wasPaused = state.getHeader().getOutboxPaused();
         context.listen(scope, queue);
@@ -192,7 +195,12 @@ public final class Outbox implements StateListener {
     /** Counts the refused payouts whose wait is no stall, or has its own condition. */
     public int countDelayedPayouts() {
         return Ints.saturatedCast(
-                refusals.countDelayedPayouts() + state.getHeader().getRejectedCount());
+                refusals.countDelayedPayouts(false) + state.getHeader().getRejectedCount());
+    }
+
+    /** Counts the refused payouts that are shown as uncertain only until their wait ends. */
+    public int countDelayedUncertainPayouts() {
+        return refusals.countDelayedPayouts(true);
     }
 
     private void reportConditions(Conditions.Sink sink) {

@@ -81,7 +81,7 @@ final class RefusalVerifier {
     private static final int MAX_WAITS_WITHOUT_ACCEPTANCE = 3;
 
     /** The verification of one batch. */
-    private static final class Check {
+    private final class Check {
         final long position;
         final StoredBatch stored;
         final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
@@ -89,8 +89,11 @@ final class RefusalVerifier {
         /** Keys that have receipts. They are fixed at the first round, or a constant lag would fail every round. */
         final Set<String> controlKeys = new TreeSet<>();
 
-        /** When this primary first saw the refusal committed. */
-        final long observedAtMs;
+        /** When this node first saw the refusal committed, also as a follower. */
+        long observedAtMs;
+
+        /** The bank has accepted nothing since the refusal, so the payouts are shown as uncertain during the wait. */
+        boolean isInOutage;
 
         final long lookupDelayMs;
 
@@ -117,7 +120,7 @@ final class RefusalVerifier {
             this.lookupDelayMs = lookupDelayMs;
             this.lagBoundMs = lagBoundMs;
             reportedLagBoundMs = stored.getRefusal().hasStatedLagBoundMs()
-                    ? stored.getRefusal().getStatedLagBoundMs()
+                    ? limitBoundMs(stored.getRefusal().getStatedLagBoundMs())
                     : lagBoundMs;
             // The first lookup does not wait for the lag bound, because the provider may state a lower one.
             dueAtMs = observedAtMs + lookupDelayMs;
@@ -193,17 +196,36 @@ final class RefusalVerifier {
                         .hasRefusal();
     }
 
-    /** Returns whether the verification of the refused batch at {@code position} is late. */
+    /** Returns whether the payouts of the refused batch at {@code position} must be shown as uncertain. */
     boolean isOverdue(long position) {
         Check check = checks.get(position);
-        return check != null
-                && !check.closed
-                && !check.wasVerified
+        return check != null && !check.closed && (check.isInOutage || isLate(check));
+    }
+
+    private boolean isLate(Check check) {
+        return !check.wasVerified
                 && context.getMonotonicMs()
                         >= check.getVisibleAtMs() + Math.max(MIN_OVERDUE_DELAY_MS, check.getWaitMs() / 5);
     }
 
+    /**
+     * A refusal that no acceptance follows may be the only sign of an outage, in which someone delivers pending payouts by other means.
+     * So its payouts stay pending for no longer than a short outage, or their wait starts again.
+     */
+    private void observeOutage(Check check) {
+        long outageSinceMs = context.getMonotonicMs() - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+        if (!check.isInOutage
+                && !check.wasVerified
+                && !check.stored.getRefusal().getConcernsContent()
+                && check.observedAtMs <= outageSinceMs
+                && !context.refusalTimes().hasAcceptanceAfter(check.observedAtMs)) {
+            check.isInOutage = true;
+            check.observedAtMs = check.stored.getOverdue() ? check.observedAtMs : outageSinceMs;
+        }
+    }
+
     void recordAcceptance() {
+        context.refusalTimes().recordAcceptance();
         acceptancePosition = commitLog.getEndPosition();
         refusedSinceMs = Long.MAX_VALUE;
     }
@@ -240,12 +262,13 @@ final class RefusalVerifier {
                         >= context.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
     }
 
-    int countDelayedPayouts() {
+    /** Counts the payouts whose wait needs no alarm: those that are shown as uncertain if {@code areUncertain}, or else the pending ones. */
+    int countDelayedPayouts(boolean areUncertain) {
         long nowMs = context.getMonotonicMs();
         return countPayouts(checks.values().stream()
                 .filter(check -> !check.stored.getRefusal().getConcernsContent()
-                        && !check.stored.getOverdue()
-                        && !isOverdue(check.position)
+                        && (check.isInOutage || check.stored.getOverdue()) == areUncertain
+                        && (check.closed || !isLate(check))
                         && nowMs - MAX_WAITS_WITHOUT_ACCEPTANCE * check.getWaitMs() < refusedSinceMs)
                 .toList());
     }
@@ -333,7 +356,7 @@ final class RefusalVerifier {
                     "shard " + context.shard(),
                     "The bank refused %d payouts, and may show their receipts late. They wait for up to %d s more."
                             .formatted(countPayouts(waiting), Math.ceilDiv(remainingMs, 1_000)),
-                    "Wait, and do not resolve them. They are sent again by themselves. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
+                    "Wait, and do not resolve them. They are sent again by themselves. If the bank guarantees a shorter lag for refused requests, set refusal_lag_bound_ms in the topology files.");
         }
     }
 
@@ -351,12 +374,13 @@ final class RefusalVerifier {
                         new Check(
                                 position,
                                 stored,
-                                nowMs,
+                                context.refusalTimes().getRefusedByMs(position),
                                 delayMs,
-                                ReceiptLag.getBoundMs(context, ReceiptPage.getDefaultInstance())));
+                                getBoundMs(ReceiptPage.getDefaultInstance())));
                 refusedSinceMs = Math.min(refusedSinceMs, nowMs);
             }
         });
+        checks.values().forEach(this::observeOutage);
         if (roundRunning || !state.permits(ShardOperation.PROVE_ABSENCE)) {
             return;
         }
@@ -393,6 +417,16 @@ final class RefusalVerifier {
     private boolean precedesUnknownRange(Check check) {
         return state.getLedgers().getAll().stream()
                 .anyMatch(ledger -> ledger.isForced() && ledger.getEndPosition() >= check.position);
+    }
+
+    /** Returns how late the bank that answered with {@code page} may show the receipts of a request that it refused. */
+    private long getBoundMs(ReceiptPage page) {
+        return limitBoundMs(ReceiptLag.getBoundMs(context, page));
+    }
+
+    private long limitBoundMs(long lagBoundMs) {
+        long refusalBoundMs = context.getSetting(Setting.REFUSAL_LAG_BOUND_MS);
+        return refusalBoundMs == 0 ? lagBoundMs : Math.min(refusalBoundMs, lagBoundMs);
     }
 
     private void closeBatch(Check check) {
@@ -487,7 +521,7 @@ final class RefusalVerifier {
                 } else if (page.getFailed()) {
                     retryCheck(check, false);
                 } else {
-                    evaluateLookup(check, ReceiptLag.getBoundMs(context, page));
+                    evaluateLookup(check, getBoundMs(page));
                 }
             }
         }

@@ -30,7 +30,8 @@ public record ShardContext(
         HistoryGuard historyGuard,
         ForkDetector forkDetector,
         ObserverTable observers,
-        LoadCounter loadCounter) {
+        LoadCounter loadCounter,
+        RefusalTimes refusalTimes) {
 
     /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */
     public static final long NEVER_MS = Long.MIN_VALUE / 2;

@@ -52,7 +52,7 @@ public final class BankState {
             case UNREAD_OUTAGE ->
                 bank.toBuilder()
                         .setUnreadOutage(update.getUnreadOutage())
-                        .setOutageSinceMs(update.getOutageSinceMs())
+                        .setOutageSigns(update.getOutageSigns())
                         .build();
             case UPDATE_NOT_SET -> throw new IllegalStateException("A BankUpdate has no known update");
         };

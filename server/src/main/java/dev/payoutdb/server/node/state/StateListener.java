@@ -2,9 +2,13 @@ package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.StoredBatch;
 
 /** Observes changes of the applied state. */
 public interface StateListener {
+    /** The open batch at {@code position} was refused, or became overdue. */
+    default void onBatchUpdated(long position, StoredBatch batch) {}
+
     /** The record at {@code position} closed {@code batch} with {@code outcome}, whose receipts are applied. */
     default void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {}
 

@@ -314,6 +314,7 @@ public final class TableRows implements ShardRows {
         StoredBatch changed = change.apply(batch.toBuilder()).build();
         state.openBatches.put(position, changed);
         state.tables.batches.put(position, changed);
+        state.getListeners().forEach(listener -> listener.onBatchUpdated(position, changed));
         return batch.getBatch().getIdempotencyKeysList();
     }
 

@@ -14,6 +14,7 @@ import dev.payoutdb.server.router.api.operator.ShardView;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Derives from the shards' statuses whether payouts are accepted and paid. */
@@ -159,18 +160,21 @@ final class ShardRules {
                 "uncertain_payouts",
                 Severity.CRITICAL,
                 total -> total.getState() == PayoutState.UNCERTAIN,
+                shard -> shard.getPrimaryStatus().getDelayedUncertainCount(),
                 "Uncertain, because the bank may or may not have them: ",
                 "Most settle by themselves. Ask the bank about the rest: payoutdb uncertain list");
         addOwed(
                 "unresolved_payouts",
                 Severity.CRITICAL,
                 total -> total.getGapStatus() == GapStatus.UNRESOLVED && !isClosed(total),
+                _ -> 0,
                 "Unresolved, because the destination was lost: ",
                 "Run the same payroll again.");
         addOwed(
                 "unpaid_payouts",
                 Severity.INFO,
                 ShardRules::isClosed,
+                _ -> 0,
                 "Declined, returned or cancelled, and not replaced: ",
                 "payoutdb reissue --all --include-declined --dry-run shows which can be reissued. Pay the others with new bank numbers and replaces, or close them with payoutdb write-off.");
     }
@@ -179,10 +183,17 @@ final class ShardRules {
         return total.getState() == PayoutState.DECLINED || total.getState() == PayoutState.CANCELLED;
     }
 
-    private void addOwed(String code, Severity severity, Predicate<Total> filter, String label, String remedy) {
+    /** Reports each shard that has more payouts of {@code filter} than its {@code expectedCount}. */
+    private void addOwed(
+            String code,
+            Severity severity,
+            Predicate<Total> filter,
+            ToLongFunction<ShardView> expectedCount,
+            String label,
+            String remedy) {
         String message = label + OwedPayouts.sum(shards, filter).formatTotal() + ".";
         shards.stream()
-                .filter(shard -> OwedPayouts.sum(List.of(shard), filter).getCount() > 0)
+                .filter(shard -> OwedPayouts.sum(List.of(shard), filter).getCount() > expectedCount.applyAsLong(shard))
                 .forEach(shard -> sink.add(code, severity, SUBJECT_PREFIX + shard.shard(), message, remedy));
     }
 

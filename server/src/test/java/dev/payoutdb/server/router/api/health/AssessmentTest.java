@@ -220,6 +220,21 @@ class AssessmentTest {
     }
 
     @Test
+    void reportsOnlyUncertainPayoutsThatAwaitNoResend() {
+        primary.addOwedTotalsBuilder()
+                .setState(PayoutState.UNCERTAIN)
+                .setCurrency("USD")
+                .setCount(2)
+                .setAmountLow(500);
+
+        primary.setDelayedUncertainCount(2);
+        assertThat(listConditions()).isEmpty();
+
+        primary.setDelayedUncertainCount(1);
+        assertThat(listConditions()).containsExactly("CRITICAL uncertain_payouts Shard 0");
+    }
+
+    @Test
     void detectsNoStallWhileRefusedPayoutsAwaitTheLagBound() {
         PaymentProgress progress = new PaymentProgress();
         nodes.get("primary").setAppliedPayoutCount(9);

@@ -1,0 +1,46 @@
+package dev.payoutdb.server.node.outbox;
+
+import dev.payoutdb.core.proto.OutageSigns;
+import dev.payoutdb.server.node.shard.ShardContext;
+
+/** The fields of {@link OutageSigns} on this node's monotonic clock. Each is {@link #ABSENT_MS} without that sign. */
+record OutageTimes(
+        long unavailableSinceMs,
+        long failingSinceMs,
+        long refusedSinceMs,
+        long refusedUntilMs,
+        long unansweredSinceMs) {
+    static final long ABSENT_MS = Long.MAX_VALUE;
+
+    /** Converts the {@code signs} of an earlier primary. A clock that is behind its clock moves no time into the future. */
+    static OutageTimes fromSigns(OutageSigns signs, ShardContext context) {
+        return new OutageTimes(
+                toMonotonicMs(signs.getUnavailableSinceMs(), context),
+                toMonotonicMs(signs.getFailingSinceMs(), context),
+                toMonotonicMs(signs.getRefusedSinceMs(), context),
+                toMonotonicMs(signs.getRefusedUntilMs(), context),
+                toMonotonicMs(signs.getUnansweredSinceMs(), context));
+    }
+
+    OutageSigns toSigns(ShardContext context) {
+        return OutageSigns.newBuilder()
+                .setUnavailableSinceMs(toWallClockMs(unavailableSinceMs, context))
+                .setFailingSinceMs(toWallClockMs(failingSinceMs, context))
+                .setRefusedSinceMs(toWallClockMs(refusedSinceMs, context))
+                .setRefusedUntilMs(toWallClockMs(refusedUntilMs, context))
+                .setUnansweredSinceMs(toWallClockMs(unansweredSinceMs, context))
+                .build();
+    }
+
+    private static long toMonotonicMs(long wallClockMs, ShardContext context) {
+        return wallClockMs == 0
+                ? ABSENT_MS
+                : context.getMonotonicMs() - Math.max(1, context.getWallClockMs() - wallClockMs);
+    }
+
+    private static long toWallClockMs(long monotonicMs, ShardContext context) {
+        return monotonicMs == ABSENT_MS
+                ? 0
+                : Math.max(1, context.getWallClockMs() - (context.getMonotonicMs() - monotonicMs));
+    }
+}

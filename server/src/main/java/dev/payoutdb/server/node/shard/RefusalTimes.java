@@ -1,0 +1,66 @@
+package dev.payoutdb.server.node.shard;
+
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.StateListener;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Notes when this node saw each refusal of the bank, and its last acceptance, in any role. A refusal precedes that time whatever the
+ * wall clocks say, so a new primary continues its predecessor's wait. All times are monotonic. See journal/refused-requests.md.
+ */
+public final class RefusalTimes implements StateListener {
+    private final LongSupplier monotonicClock;
+    private final Map<Long, Long> seenAtMsByBatchPosition = new HashMap<>();
+    private long acceptedAtMs = ShardContext.NEVER_MS;
+
+    private RefusalTimes(LongSupplier monotonicClock) {
+        this.monotonicClock = monotonicClock;
+    }
+
+    public static RefusalTimes observeState(ShardState state, LongSupplier monotonicClock) {
+        RefusalTimes times = new RefusalTimes(monotonicClock);
+        state.addListener(times);
+        return times;
+    }
+
+    /** Returns a time at which the open batch at {@code position}, which has a refusal, already had its present state. */
+    public long getRefusedByMs(long position) {
+        return seenAtMsByBatchPosition.getOrDefault(position, monotonicClock.getAsLong());
+    }
+
+    /** Records that the bank has accepted a request of any shard. */
+    public void recordAcceptance() {
+        acceptedAtMs = monotonicClock.getAsLong();
+    }
+
+    public boolean hasAcceptanceAfter(long timeMs) {
+        return acceptedAtMs > timeMs;
+    }
+
+    @Override
+    public void onBatchUpdated(long position, StoredBatch batch) {
+        if (batch.hasRefusal()) {
+            seenAtMsByBatchPosition.put(position, monotonicClock.getAsLong());
+        }
+    }
+
+    @Override
+    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+        if (!seenAtMsByBatchPosition.isEmpty()) {
+            seenAtMsByBatchPosition.remove(outcome.getBatchPosition());
+            if (outcome.getReceiptsCount() > 0) {
+                recordAcceptance();
+            }
+        }
+    }
+
+    @Override
+    public void onReload() {
+        seenAtMsByBatchPosition.clear();
+    }
+}
