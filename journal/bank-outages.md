@@ -137,6 +137,9 @@ To an operator, a bank that has refused the last request is down. The resend cam
 | Option | Result |
 |---|---|
 | After the wait, show the payouts as `uncertain` for a second lag bound | Safe, and it doubles the delay of a payroll's last request |
-| **Show them as `uncertain` once 5 s have passed without an acceptance** | They are pending for no longer than in a short outage, and the delay stays one lag bound. It is also true: until the lookup, the bank may have them. |
+| **Show them as `uncertain` once 5 s have passed without an acceptance** | The delay stays one lag bound. It is also true: until the lookup, the bank may have them. |
 
 We had rejected this, because every throttled end of a payroll would raise the critical `uncertain_payouts`. The primary now counts those payouts, and the alarm leaves them out while their lookup is not late.
+
+The first version still counted the wait from the refusal, because 5 s of being pending is only a short outage. On a real cluster it paid 21 of 39 manual deliveries twice: the bank had refused another shard for much longer.
+The wait now counts from the next acceptance, or from when the payouts become uncertain, which adds at most 5 s.

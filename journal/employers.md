@@ -64,7 +64,14 @@ Equal account IDs share a shard, so employers that all number their workers from
 The seal sends 4,000 rows in each round trip, so 1.5 million rows take 375 of them, with constant memory. That is computed, not measured. The router still claims what it submits, which is how a row gets its conflict.
 The price is that an employer's file is not admitted while the shard of one of its claims is down. Before, only those rows failed. A seal that fails while it claims keeps the claims made so far.
 
-Two cases remain, as a known issue. The files of `default` claim nothing, because every file of an existing cluster would then need all shards. And the rebuild reads claims only from payouts, not from the homes' files.
+Two kinds of unsubmitted rows still had no claim: those of `default`, and those whose claim a data loss took. A rerun under another employer paid them, and a correction under the first paid them again.
+
+| Option | Result |
+|---|---|
+| `default`'s files claim too, and the rebuild also reads the homes' files | Every file of an existing cluster would need all shards, and cost a further row for each payout. It also misses a file that is admitted after the other employer has paid it, and then corrected. |
+| **A correction claims each stopped row that has no payout** | Chosen. The second payment needs a correction, so only corrections pay for the check. One claim settles both orders: it finds the other employer's payment, or stops a later one. |
+
+The finding can be confirmed, because the other employer's run may be cancelled. The rerun itself is still paid, once, under the employer that its sender named.
 
 **Payouts of `default` did not wait for the rebuild.** With its scans dropped for 3 s, 5 of 10 paid wages were accepted again. The primary now refuses new keys until the rebuild ends, and the router resends them.
 It decides from the stored epoch of the last rebuild, not from a flag that a queued task sets, so an ordinary failover waits for nothing.

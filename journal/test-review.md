@@ -420,3 +420,5 @@ A model that had written none of them read the changes of the tests and the simu
 | The demo's fourth scene | The background load repeated a request, which recovered and paid an entry between the reads of the ledger and the bank. | The bank is read first. |
 
 `RefusalTest.paysOtherPayoutsWhileARefusedOneIsPending` expected `pending` after 20 s without an acceptance, which [could pay twice](bank-outages.md#a-single-refusal). Its replacement keeps those three cases with `uncertain`, and adds three with an acceptance after 2 s that stay `pending`.
+
+Two expected failures of `EmployerTest` demanded that a rerun of unclaimed rows under another employer is refused. Three tests replace them, which let it pay and demand that [no correction pays again](employers.md#two-gaps-in-the-payment-claims).

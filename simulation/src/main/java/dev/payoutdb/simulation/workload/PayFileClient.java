@@ -187,8 +187,11 @@ public final class PayFileClient {
     }
 
     public void sealAndSubmit(Consumer<Outcome> onComplete) {
+        clients.writes.recordCorrection(file.declaration().getCorrectsList());
         if (!seal.getDryRun()) {
-            file.rows().forEach(row -> clients.writes.recordSealedRow(row.request()));
+            file.rows()
+                    .forEach(row ->
+                            clients.writes.recordSealedRow(file.declaration().getPayRunId(), row.request()));
         }
         send(PayFileRequest.newBuilder().setSeal(seal), onComplete, reply -> {
             clients.cluster

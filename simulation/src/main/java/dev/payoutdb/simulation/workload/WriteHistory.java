@@ -2,6 +2,8 @@ package dev.payoutdb.simulation.workload;
 
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.OriginTag;
@@ -40,6 +42,8 @@ public final class WriteHistory {
 
     /** The keys of the dated rows that were sent to a seal, which may reserve them. */
     private final Set<String> sealedDatedKeys = new HashSet<>();
+
+    private final ListMultimap<String, PayoutRequest> defaultRowsByRunId = ArrayListMultimap.create();
 
     /** One item of one request. */
     static final class Attempt {
@@ -95,12 +99,20 @@ public final class WriteHistory {
         return attempts.getLast();
     }
 
-    void recordSealedRow(PayoutRequest request) {
+    void recordSealedRow(String payRunId, PayoutRequest request) {
         if (!Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)) {
             sealedRows.add(request);
-        } else if (request.hasSchedule()) {
+            return;
+        }
+        defaultRowsByRunId.put(payRunId, request);
+        if (request.hasSchedule()) {
             sealedDatedKeys.add(request.getIdempotencyKey());
         }
+    }
+
+    /** An unsubmitted row of the employer default owns its payment only once its run is being corrected. */
+    void recordCorrection(List<String> correctedRunIds) {
+        correctedRunIds.forEach(payRunId -> sealedRows.addAll(defaultRowsByRunId.removeAll(payRunId)));
     }
 
     void recordSuccess(Attempt attempt, WrittenPayout written) {

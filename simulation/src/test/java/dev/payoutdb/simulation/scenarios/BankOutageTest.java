@@ -176,8 +176,8 @@ class BankOutageTest extends Scenario {
         bank.setFaults(areRefused ? BankFaults.createRefusals(1, 0, 0) : BankFaults.createLostRequests());
         writePayoutsFor(failoverAtMs);
         awaitPromotionAfter(firstPrimary::crash);
-        writePayoutsFor(3_500);
-        writePayouts(30);
+        writePayoutsFor(1_500);
+        writePayouts(10);
         writeRequests();
         cluster.runFor(failoverAtMs - 4_000);
         payManually(LAG_BOUND_MS);
@@ -564,6 +564,25 @@ class BankOutageTest extends Scenario {
         // A manual delivery at this time would be visible only one lag bound later.
         cluster.runFor(LAG_BOUND_MS - 1_000);
         assertThat(wasPending && bank.findReceipt(key) != null).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsARefusalsWaitFromTheLastTimeThatItsPayoutsCouldBeDelivered(boolean isAcceptedNext) {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        bank.setFaults(BankFaults.createRefusals(1, 0, 0));
+        writeRequests();
+        cluster.runFor(4_000);
+        assertThat(requests)
+                .allMatch(request -> readPayout(request.getIdempotencyKey()).getState() == PayoutState.PENDING);
+        payManually(LAG_BOUND_MS);
+
+        bank.clearFaults();
+        if (isAcceptedNext) {
+            awaitState(writePayout(), PayoutState.PAID);
+        }
+
+        assertPaidOnce();
     }
 
     @Test

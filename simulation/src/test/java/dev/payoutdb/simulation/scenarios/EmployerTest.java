@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several employers, of which one has the home of the employer default, and one has the other shard. */
 class EmployerTest extends PayFileScenario {
@@ -111,26 +110,43 @@ class EmployerTest extends PayFileScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "A file of the employer default claims no payment", withExceptions = AssertionError.class)
-    void refusesARerunOfTheUnsubmittedRowsOfTheDefaultEmployer() {
-        assertConflicts(computeSetUp(() -> {
-            startPayroll(1);
-            admit(declareRun("january"), ANN, BOB);
-            return payAs(FAR, declareRun("january"), ANN, BOB);
-        }));
+    void refusesToCorrectUnsubmittedRowsThatAnotherEmployerHasPaid() {
+        startPayroll(1);
+        admit(declareRun("january"), ANN, BOB, CYD);
+        payAs(FAR, declareRun("january"), ANN, BOB);
+        cancelRun("january");
+
+        Outcome outcome = tryPay(declareCorrection("fix", "january"), ANN.withAmount(1), BOB, CYD);
+
+        assertFindings(outcome, Kind.CANCELLED_RUN, Kind.CANCELLED_RUN);
+        pay(declareCorrection("rest", "january"), CYD);
+        assertPaymentCount(1, ANN, BOB, CYD);
     }
 
     @Test
-    @ExpectedToFail(value = "Payment claims are rebuilt only from payouts", withExceptions = AssertionError.class)
-    void refusesARerunOfUnsubmittedRowsAfterAForcedFailover() {
-        assertConflicts(computeSetUp(() -> {
-            startLosingHomeRecords(1);
-            PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), ANN));
-            assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
-            recoverHomeShard();
-            cluster.runFor(OBSERVATION_MS);
-            return payAs(Employers.DEFAULT, declareRun("january"), ANN);
-        }));
+    void refusesARerunOfUnsubmittedRowsThatWereCorrected() {
+        startPayroll(1);
+        admit(declareRun("january"), ANN, BOB);
+        cancelRun("january");
+        pay(declareCorrection("fix", "january"), ANN.withAmount(1), BOB);
+
+        assertConflicts(payAs(FAR, declareRun("january"), ANN, BOB));
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void refusesToCorrectARowThatAnotherEmployerPaidAfterTheLossOfItsClaim() {
+        startLosingHomeRecords(1);
+        PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), ANN));
+        assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
+        recoverHomeShard();
+        cluster.runFor(OBSERVATION_MS);
+        payAs(Employers.DEFAULT, declareRun("january"), ANN);
+        assertConflicts(payAs(FAR, declareRun("january"), ANN));
+        cancelRun(Employers.toStoredId(FAR, "january"));
+
+        assertFindings(payAs(FAR, declareCorrection("fix", "january"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
+        assertPaymentCount(1, ANN);
     }
 
     @Test

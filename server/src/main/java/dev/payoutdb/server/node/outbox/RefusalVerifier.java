@@ -90,7 +90,12 @@ final class RefusalVerifier {
         final Set<String> controlKeys = new TreeSet<>();
 
         /** When this node first saw the refusal committed, also as a follower. */
-        long observedAtMs;
+        final long observedAtMs;
+
+        /** At or after {@link #observedAtMs}. It advances once, in {@link #observeOutage}. */
+        long waitSinceMs;
+
+        boolean isWaitFinal;
 
         /** The bank has accepted nothing since the refusal, so the payouts are shown as uncertain during the wait. */
         boolean isInOutage;
@@ -117,6 +122,7 @@ final class RefusalVerifier {
             this.position = position;
             this.stored = stored;
             this.observedAtMs = observedAtMs;
+            waitSinceMs = observedAtMs;
             this.lookupDelayMs = lookupDelayMs;
             this.lagBoundMs = lagBoundMs;
             reportedLagBoundMs = stored.getRefusal().hasStatedLagBoundMs()
@@ -132,11 +138,11 @@ final class RefusalVerifier {
 
         /** Returns the earliest start of a lookup whose missing receipts verify the refusal. */
         long getVisibleAtMs() {
-            return observedAtMs + getWaitMs();
+            return waitSinceMs + getWaitMs();
         }
 
         long getReportedEndMs() {
-            return observedAtMs + Math.max(lookupDelayMs, reportedLagBoundMs);
+            return waitSinceMs + Math.max(lookupDelayMs, reportedLagBoundMs);
         }
     }
 
@@ -209,18 +215,22 @@ final class RefusalVerifier {
     }
 
     /**
-     * A refusal that no acceptance follows may be the only sign of an outage, in which someone delivers pending payouts by other means.
-     * So its payouts stay pending for no longer than a short outage, or their wait starts again.
+     * A refusal may belong to an outage, in which someone delivers pending payouts by other means. So its wait counts from the next
+     * acceptance, or else from when its payouts are shown as uncertain.
      */
     private void observeOutage(Check check) {
-        long outageSinceMs = context.getMonotonicMs() - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
-        if (!check.isInOutage
-                && !check.wasVerified
-                && !check.stored.getRefusal().getConcernsContent()
-                && check.observedAtMs <= outageSinceMs
-                && !context.refusalTimes().hasAcceptanceAfter(check.observedAtMs)) {
+        if (check.isWaitFinal || check.wasVerified || check.stored.getRefusal().getConcernsContent()) {
+            return;
+        }
+        long nowMs = context.getMonotonicMs();
+        long outageAtMs = check.observedAtMs + context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+        if (context.refusalTimes().hasAcceptanceAfter(check.observedAtMs)) {
+            check.isWaitFinal = true;
+            check.waitSinceMs = Math.min(nowMs, outageAtMs);
+        } else if (nowMs >= outageAtMs) {
+            check.isWaitFinal = true;
             check.isInOutage = true;
-            check.observedAtMs = check.stored.getOverdue() ? check.observedAtMs : outageSinceMs;
+            check.waitSinceMs = check.stored.getOverdue() ? check.observedAtMs : nowMs;
         }
     }
 

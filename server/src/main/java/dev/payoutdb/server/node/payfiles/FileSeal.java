@@ -204,15 +204,36 @@ final class FileSeal {
                                     new Question(lookup, result -> check.receiveKeyResult(lookup, result))));
                 }
             }
-            askShards(questions, () -> {
-                tally.addPage(fileNumber, checks);
-                hold.addPage(checks);
-                if (tally.getRowCount() < file.getRowCount()) {
-                    queueNextPage();
-                } else {
-                    decide();
-                }
-            });
+            askShards(
+                    questions,
+                    () -> claimOriginals(checks, () -> {
+                        tally.addPage(fileNumber, checks);
+                        hold.addPage(checks);
+                        if (tally.getRowCount() < file.getRowCount()) {
+                            queueNextPage();
+                        } else {
+                            decide();
+                        }
+                    }));
+        }
+
+        /** Only a payout, or a claim that no data loss has taken, keeps another employer from paying a row that this file corrects. */
+        private void claimOriginals(List<RowCheck> checks, Runnable next) {
+            List<WageClaim> originals = checks.stream()
+                    .flatMap(RowCheck::streamUnsubmittedOriginals)
+                    .toList();
+            if (originals.isEmpty()) {
+                next.run();
+                return;
+            }
+            home.shards()
+                    .claimStoppedPayments(
+                            originals,
+                            foreignPayments -> queueStep(originals.size(), () -> {
+                                checks.forEach(check -> check.receiveForeignPayments(foreignPayments));
+                                next.run();
+                            }),
+                            this::reportUnavailable);
         }
 
         private void askShards(List<Question> questions, Runnable next) {

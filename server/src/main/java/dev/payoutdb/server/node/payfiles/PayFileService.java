@@ -111,7 +111,12 @@ public final class PayFileService {
                 .build();
         handleRequest(request, reply -> {
             if (reply.hasPayFile()) {
-                context.send(peer, Protos.createReply(envelope).setWageReply(WageReply.getDefaultInstance()));
+                context.send(
+                        peer,
+                        Protos.createReply(envelope)
+                                .setWageReply(WageReply.newBuilder()
+                                        .addAllConflictIndexes(
+                                                reply.getPayFile().getConflictIndexesList())));
             }
         });
     }
@@ -142,7 +147,7 @@ public final class PayFileService {
         Runnable refuseSeal = () -> onComplete.accept(createSealRefusal());
         if (request.hasClaimPayments()) {
             if (paymentClaims.mayClaim()) {
-                paymentClaims.claimPayments(request.getClaimPayments().getRowsList(), reply);
+                paymentClaims.claimPayments(request.getClaimPayments(), reply);
             } else {
                 refuseSeal.run();
             }

@@ -7,6 +7,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileRequest.RunRows;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.WageClaim;
@@ -24,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each payment to the first employer that submits it or has its file admitted, so that a rerun under another employer pays nothing. A payment is a key,
  * an account, an amount and a destination, as the employer writes them. Its claim is on the shard that would hold it as a payout of
- * the employer default, whose payouts therefore need no claim.
+ * the employer default, whose payouts therefore need no claim. A row of any employer that has no payout is claimed again when it is corrected.
  *
  * <p>A dated file of default instead reserves each row's key for its account, because a payout without a run bypasses the home shard.
  */
 final class PaymentClaims {
     private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {1});
     private static final int HASH_BYTES = 16;
-    private static final ByteString RESERVATION = ByteString.copyFromUtf8(Employers.DEFAULT);
+    private static final ByteString DEFAULT_OWNER = ByteString.copyFromUtf8(Employers.DEFAULT);
 
     private final Homes homes;
     private final HomeRows rows;
@@ -98,9 +99,12 @@ final class PaymentClaims {
 
     /** Returns whether {@code request} is of the employer default, and another employer has claimed its payment. */
     boolean isClaimedByOther(PayoutRequest request) {
-        return hasClaims()
-                && Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)
-                && !rows.getRow(createKey(WageClaims.create(request, ""))).isEmpty();
+        if (!hasClaims()
+                || !Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)) {
+            return false;
+        }
+        ByteString owner = rows.getRow(createKey(WageClaims.create(request, "")));
+        return !owner.isEmpty() && !owner.equals(DEFAULT_OWNER);
     }
 
     /** Returns whether a dated file has the key and the account of {@code request}. */
@@ -122,7 +126,7 @@ final class PaymentClaims {
             hasReservedKeys = true;
             Homes.updateShardRow(rows, shard -> shard.setHasReservedKeys(true));
         }
-        rows.putRow(createReservationKey(row.getIdempotencyKey(), row.getAccountId()), RESERVATION);
+        rows.putRow(createReservationKey(row.getIdempotencyKey(), row.getAccountId()), DEFAULT_OWNER);
     }
 
     private boolean hasClaims() {
@@ -132,19 +136,21 @@ final class PaymentClaims {
         return hasClaims;
     }
 
-    /** Claims {@code payments}, and replies with the indexes of those that another employer has. */
-    void claimPayments(List<WageClaim> payments, Consumer<PayFileReply> onCommitted) {
+    /** Claims the rows of {@code request}, and replies with the indexes of those that another employer has. */
+    void claimPayments(RunRows request, Consumer<PayFileReply> onCommitted) {
+        List<WageClaim> payments = request.getRowsList();
         rows.readAhead(
                 payments.stream().map(PaymentClaims::createKey).toList(),
                 () -> rows.queueTask(payments.size(), () -> {
                     if (payments.stream().anyMatch(this::hasUnappliedDefaultPayout)) {
-                        commitLog.awaitAllApplied(() -> claimPayments(payments, onCommitted));
+                        commitLog.awaitAllApplied(() -> claimPayments(request, onCommitted));
                         return;
                     }
                     PayFileReply.Builder reply = PayFileReply.newBuilder();
                     for (int index = 0; index < payments.size(); index++) {
                         WageClaim payment = payments.get(index);
-                        if (Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT)) {
+                        if (!request.getAreStopped()
+                                && Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT)) {
                             reserveKey(payment);
                         } else if (!claimPayment(payment)) {
                             reply.addConflictIndexes(index);
@@ -167,7 +173,7 @@ final class PaymentClaims {
             return owner.equals(employer);
         }
         if (isDefaultPayout(payment)) {
-            return false;
+            return employer.equals(DEFAULT_OWNER);
         }
         if (!hasClaims()) {
             hasClaims = true;

@@ -69,6 +69,9 @@ final class RowCheck {
     /** The rows of the other corrected runs that may be the same wage, each with the answer of the account's shard. */
     private final Map<Match, WageReply.Result> otherVersions = new LinkedHashMap<>(0);
 
+    /** The corrected rows that have no payout, so that a rerun under another employer may have paid them. */
+    private final List<Match> unsubmittedOriginals = new ArrayList<>(0);
+
     /** The row's chain of replacements, and the runs whose rows at its destination it has accounted for. */
     private Set<String> chainKeys = Set.of();
 
@@ -299,12 +302,28 @@ final class RowCheck {
                     version.payRunId(),
                     "The account's shard lacks the run's cancellation. Cancel the run again.");
         }
+        unsubmittedOriginals.add(version);
         // The key is unused, so a file of any run that is not cancelled can still pay it.
         addCollision(
                 Kind.CANCELLED_RUN,
                 selectCounted(index.readManifest(version.original().getIdempotencyKey()).live().stream()
                         .filter(other -> !other.getIdempotencyKey().equals(row.getIdempotencyKey())
                                 && !book.getRun(book.getPayRunId(other)).hasCancelledBy())));
+    }
+
+    Stream<WageClaim> streamUnsubmittedOriginals() {
+        return unsubmittedOriginals.stream().map(Match::original);
+    }
+
+    /** Adds a finding if another employer has the payment of one of {@link #streamUnsubmittedOriginals}. */
+    void receiveForeignPayments(Set<WageClaim> foreignPayments) {
+        unsubmittedOriginals.stream()
+                .filter(version -> foreignPayments.contains(version.original()))
+                .forEach(version -> addFinding(
+                        Kind.CANCELLED_RUN,
+                        version.original(),
+                        version.payRunId(),
+                        "That row was also sent under another employer, which may have paid this wage."));
     }
 
     private void checkOtherVersions() {

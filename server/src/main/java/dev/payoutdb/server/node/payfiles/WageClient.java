@@ -18,8 +18,10 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -77,7 +79,22 @@ final class WageClient {
 
     /** Claims those of {@code payments} that no other employer has, and calls exactly one of the callbacks. */
     void claimPayments(List<WageClaim> payments, Runnable onCommitted, IntConsumer onUnavailable) {
+        sendClaims(payments, false, _ -> onCommitted.run(), onUnavailable);
+    }
+
+    /** As {@link #claimPayments}, for cancelled rows without a payout. {@code onCommitted} gets those that another employer has. */
+    void claimStoppedPayments(
+            List<WageClaim> payments, Consumer<Set<WageClaim>> onCommitted, IntConsumer onUnavailable) {
+        sendClaims(payments, true, onCommitted, onUnavailable);
+    }
+
+    private void sendClaims(
+            List<WageClaim> payments,
+            boolean areStopped,
+            Consumer<Set<WageClaim>> onCommitted,
+            IntConsumer onUnavailable) {
         ShardMap shardMap = context.getTopology().getShardMap();
+        Set<WageClaim> conflicts = new HashSet<>();
         List<Call> calls = new ArrayList<>();
         payments.stream()
                 .collect(Collectors.groupingBy(
@@ -86,9 +103,12 @@ final class WageClient {
                         .forEach(page -> calls.add(new Call(
                                 shard,
                                 WageQuery.newBuilder()
-                                        .setClaimPayments(RunRows.newBuilder().addAllRows(page)),
-                                _ -> {}))));
-        sendCalls(calls, onCommitted, onUnavailable);
+                                        .setClaimPayments(RunRows.newBuilder()
+                                                .addAllRows(page)
+                                                .setAreStopped(areStopped)),
+                                reply -> reply.getConflictIndexesList()
+                                        .forEach(index -> conflicts.add(page.get(index)))))));
+        sendCalls(calls, () -> onCommitted.accept(conflicts), onUnavailable);
     }
 
     /** @param calls must not be empty */
