@@ -150,7 +150,11 @@ class BankBehaviorTest extends Scenario {
         assertThat(lastAttemptAtMs - clearedAtMs)
                 .as("milliseconds until the last attempt: 12 s of verification, and a quarter of 104 s")
                 .isLessThanOrEqualTo(38_000);
-        cluster.runFor(lastAttemptAtMs - nowMs + 2_000);
+        // Payouts that are due together are sent singly, and share the 2 requests a second with the reads of the log.
+        long dueCount = rejections.stream()
+                .filter(rejection -> Rejections.getNextAttemptAtMs(rejection) > lastAttemptAtMs - 2_000)
+                .count();
+        cluster.runFor(lastAttemptAtMs - nowMs + 1_000 * (dueCount + 1));
         assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
     }
 
@@ -355,7 +359,14 @@ class BankBehaviorTest extends Scenario {
 
         assertThat(keys).allMatch(key -> readPayout(key).getState() == PayoutState.PENDING);
         bank.clearFaults();
-        awaitReceipts(keys);
+        ShardState state = cluster.getPrimary(0).getNode().getState();
+        runUntil("every rejection is verified", () -> state.getOpenBatches().isEmpty());
+        long nowMs = cluster.getPrimary(0).getLoop().currentTimeMillis();
+        // A rejected payout waits for at most a quarter of the time since its first rejection.
+        long maxWaitMs =
+                (nowMs - state.getPayout(keys.getFirst()).getRejection().getFirstRejectedAtMs()) / 4;
+        cluster.runFor(maxWaitMs + 2_000);
+        assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
     }
 
     @SeededTest
