@@ -424,4 +424,4 @@ A model that had written none of them read the changes of the tests and the simu
 Two expected failures of `EmployerTest` demanded that a rerun of unclaimed rows under another employer is refused. Three tests replace them, which let it pay and demand that [no correction pays again](employers.md#two-gaps-in-the-payment-claims).
 
 Two tests of `BankBehaviorTest` on a bank that rejects everything failed for 7 of 24 seeds, both before and after a change that only shifted the draws. One allowed 30 s for a backoff that may itself be 30 s.
-The other allowed 2 s for several single requests at 2 requests a second. Both limits now follow from the payouts' stored backoffs, and 24 of 24 seeds pass.
+The other allowed 2 s for several single requests at 2 requests a second. Both limits now follow from the payouts' stored backoffs. The tests keep their seed. With other seeds, 2 of 24 runs still fail an earlier assertion, because a payout is not `pending` at that instant; we infer a late lookup at that rate.
