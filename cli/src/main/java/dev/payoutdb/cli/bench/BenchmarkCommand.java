@@ -30,6 +30,9 @@ import picocli.CommandLine.Option;
 abstract class BenchmarkCommand implements Callable<Integer> {
     private static final int SAMPLE_SIZE = 100;
 
+    /** Exceeds the time for which a router holds a read, so that the benchmark measures the cluster's answer. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
+
     @Mixin
     TargetOptions target;
 
@@ -158,7 +161,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                 : Math.max(2, (int) Math.ceil(
                         (traffic.readsPerShard + traffic.payoutsPerShard) * shardCount / generatorCount / 15_000));
         try (LoadGenerator generator =
-                new LoadGenerator(endpoints, history, new LoadGenerator.Options(threads, connectionCount))) {
+                new LoadGenerator(endpoints, history, new LoadGenerator.Options(threads, connectionCount, READ_TIMEOUT))) {
             Benchmark.Options options = new Benchmark.Options(
                     duration -> traffic.createProfile(shardCount, generatorCount, duration),
                     Duration.ofSeconds(warmUpSeconds),

@@ -380,6 +380,11 @@ final class NodeDirectory {
         return shards.get(shard).primary;
     }
 
+    @Nullable
+    NodeState findCandidate(int shard) {
+        return shards.get(shard).candidate;
+    }
+
     /** Returns why the state of {@code shard} permits no new key, by its primary's last status. */
     Blocker getWriteBlocker(int shard) {
         NodeState primary = findServingPrimary(shard);

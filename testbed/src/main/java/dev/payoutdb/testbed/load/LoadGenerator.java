@@ -48,8 +48,12 @@ public final class LoadGenerator implements AutoCloseable {
      *
      * @param connectionCount the most connections to each router, once for writes and once for reads
      */
-    public record Options(int threadCount, int connectionCount) {
+    public record Options(int threadCount, int connectionCount, Duration readTimeout) {
         public static final Options DEFAULT = new Options(2, 1024);
+
+        public Options(int threadCount, int connectionCount) {
+            this(threadCount, connectionCount, Duration.ofSeconds(5));
+        }
 
         public Options {
             checkArgument(
@@ -75,7 +79,7 @@ public final class LoadGenerator implements AutoCloseable {
             workers.add(new Worker(
                     endpoints,
                     observer.getShardMap().shardCount(),
-                    options.connectionCount() / options.threadCount(),
+                    options.connectionCount() / options.threadCount(), options.readTimeout(),
                     failure::completeExceptionally));
         }
         var _ = scheduler.scheduleWithFixedDelay(this::pollCluster, 0, 250, TimeUnit.MILLISECONDS);

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** One event loop of the generator. Writes and reads have separate pools, so that reads cannot delay writes here. */
 final class Worker implements AutoCloseable {
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(
             1,
@@ -35,11 +34,11 @@ final class Worker implements AutoCloseable {
     private final RouterClient readClient;
 
     /** {@code failureHandler} receives every exception that a task or a reply's callback throws. */
-    Worker(ClusterEndpoints endpoints, int shardCount, int maxConnections, Consumer<RuntimeException> failureHandler) {
+    Worker(ClusterEndpoints endpoints, int shardCount, int maxConnections, Duration readTimeout, Consumer<RuntimeException> failureHandler) {
         SslContext sslContext = createSslContext(endpoints.caFile());
         this.failureHandler = failureHandler;
         this.writeClient = new RouterClient(this, endpoints, sslContext, shardCount, maxConnections, WRITE_TIMEOUT);
-        this.readClient = new RouterClient(this, endpoints, sslContext, shardCount, maxConnections, READ_TIMEOUT);
+        this.readClient = new RouterClient(this, endpoints, sslContext, shardCount, maxConnections, readTimeout);
     }
 
     RouterClient getWriteClient() {
