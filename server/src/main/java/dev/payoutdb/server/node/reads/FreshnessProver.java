@@ -104,15 +104,23 @@ final class FreshnessProver {
     }
 
     /** Returns whether the primary, or on a primary the witnesses, have stopped answering. */
-    boolean isSilent() {
+    private boolean isSilent() {
         return unansweredSinceMs.isPresent()
                 && loop.monotonicMillis() - unansweredSinceMs.getAsLong() > SILENCE_THRESHOLD_MS;
+    }
+
+    /** Returns whether a probe can advance the change filter, which carries nothing across an epoch start. */
+    boolean canFollowChanges() {
+        PendingProof newest = pendingProofs.peekLast();
+        return !isSilent()
+                && (newest == null
+                        || newest.committed().getEpoch() <= state.getApplied().getEpoch());
     }
 
     /** Returns whether a short wait is unlikely to bring the state up to date. */
     boolean isLagging() {
         PendingProof oldest = pendingProofs.peekFirst();
-        return isSilent() || (oldest != null && loop.monotonicMillis() - oldest.receivedAtMs() > LAG_THRESHOLD_MS);
+        return !canFollowChanges() || (oldest != null && loop.monotonicMillis() - oldest.receivedAtMs() > LAG_THRESHOLD_MS);
     }
 
     /** Returns whether the primary has reported a record that is not applied yet. */

@@ -111,8 +111,11 @@ final class ReadEvaluator {
 
     private Verdict selectVerdict(PendingRead read, TokenCheck tokenCheck, long nowNanos) {
         boolean reached = tokenCheck instanceof TokenCheck.Reached;
-        if (!(reached || tokenCheck instanceof TokenCheck.NotReached) || !isAvailable(read.query)) {
+        if (!(reached || tokenCheck instanceof TokenCheck.NotReached)) {
             return Verdict.REFUSE;
+        }
+        if (!isAvailable(read.query)) {
+            return isReconciling() && read.getAgeMs(nowNanos) < PRIMARY_WAIT_MS ? Verdict.WAIT : Verdict.REFUSE;
         }
         if (reached && read.isFreshEnough(prover.getProvenTime())) {
             return Verdict.SERVE;
@@ -123,13 +126,19 @@ final class ReadEvaluator {
                 && (read.isFreshEnough(changes.getCoveredTime()) || read.isFreshEnough(prover.getProvenTime()))) {
             return Verdict.SERVE_UNCHANGED;
         }
-        boolean followsRow = unchanged && changes.isLive(nowNanos) && !prover.isSilent();
+        boolean followsRow = unchanged && changes.isLive(nowNanos) && prover.canFollowChanges();
         long maxWaitMs = host.isPrimary() ? PRIMARY_WAIT_MS : FOLLOWER_WAIT_MS;
         if (followsRow && !changes.getCoveredTime().covers(read.arrivalNanos)) {
             maxWaitMs = PROBE_WAIT_MS;
         }
         boolean mayImprove = !prover.isLagging() || followsRow;
         return mayImprove && read.getAgeMs(nowNanos) < maxWaitMs ? Verdict.WAIT : Verdict.REFUSE;
+    }
+
+    /** A new primary gets the held reads one commit before its ledger's result is applied. */
+    private boolean isReconciling() {
+        return host.isPrimary()
+                && state.findBlocker(ShardOperation.READ_ROWS).equals(Optional.of(Blocker.RECONCILIATION_PENDING));
     }
 
     private boolean isTokenCovered(ReadQuery query) {

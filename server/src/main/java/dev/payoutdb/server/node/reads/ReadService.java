@@ -97,7 +97,7 @@ public final class ReadService implements RowListener {
     private void writeRoutingHints(ReadReply.Builder reply) {
         reply.setApplied(state.getApplied())
                 .setLagging(prover.isLagging())
-                .setFollowsChanges(!prover.isSilent() && changes.getFilter().isLive(loop.nanoTime()));
+                .setFollowsChanges(prover.canFollowChanges() && changes.getFilter().isLive(loop.nanoTime()));
         getStalenessMs().ifPresent(reply::setStalenessMs);
     }
 }
