@@ -160,8 +160,8 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                 ? threadCount
                 : Math.max(2, (int) Math.ceil(
                         (traffic.readsPerShard + traffic.payoutsPerShard) * shardCount / generatorCount / 15_000));
-        try (LoadGenerator generator =
-                new LoadGenerator(endpoints, history, new LoadGenerator.Options(threads, connectionCount, READ_TIMEOUT))) {
+        try (LoadGenerator generator = new LoadGenerator(
+                endpoints, history, new LoadGenerator.Options(threads, connectionCount, READ_TIMEOUT))) {
             Benchmark.Options options = new Benchmark.Options(
                     duration -> traffic.createProfile(shardCount, generatorCount, duration),
                     Duration.ofSeconds(warmUpSeconds),

@@ -55,7 +55,8 @@ final class HeldReads {
     private boolean mayWait(ShardRead read) {
         return read.blocker == Blocker.NO_BLOCKER
                 && !outages.isDown(read.shard)
-                && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.arrivalNanos) < outages.getReadDeadlineMs();
+                && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - read.arrivalNanos)
+                        < outages.getReadDeadlineMs(read.shard);
     }
 
     /** A new primary may not have applied its gap, and gets all held reads at once. So its refusal is not final. */

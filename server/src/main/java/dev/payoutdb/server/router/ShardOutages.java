@@ -18,7 +18,7 @@ final class ShardOutages {
     private final NodeDirectory directory;
     private final long[] outageMsByShard;
 
-    /** The part of each outage since a candidate last applied a record. */
+    /** The time since a candidate of each shard last applied a record. */
     private final long[] stallMsByShard;
 
     /** The applied position of each shard's candidate at the last tick, or {@link #NO_CANDIDATE}. */
@@ -29,6 +29,7 @@ final class ShardOutages {
         this.directory = directory;
         outageMsByShard = new long[environment.getTopology().getShardCount()];
         stallMsByShard = new long[outageMsByShard.length];
+        Arrays.fill(stallMsByShard, Integer.MAX_VALUE);
         candidatePositionByShard = new long[outageMsByShard.length];
         Arrays.fill(candidatePositionByShard, NO_CANDIDATE);
     }
@@ -43,17 +44,14 @@ final class ShardOutages {
     private void countOutages() {
         long nowMs = environment.loop().monotonicMillis();
         for (int shard = 0; shard < outageMsByShard.length; shard++) {
-            boolean hasProgressed = pollRecoveryProgress(shard);
+            stallMsByShard[shard] = pollRecoveryProgress(shard) ? 0 : stallMsByShard[shard] + TICK_MS;
             if (directory.isWritable(shard)) {
                 outageMsByShard[shard] = 0;
-                stallMsByShard[shard] = 0;
                 continue;
             }
             NodeState primary = directory.findPrimary(shard);
             boolean beginsWithSilence = outageMsByShard[shard] == 0 && primary != null && !primary.isAnswering(nowMs);
-            long elapsedMs = beginsWithSilence ? NodeState.OVERDUE_AFTER_MS : TICK_MS;
-            outageMsByShard[shard] += elapsedMs;
-            stallMsByShard[shard] = hasProgressed ? 0 : stallMsByShard[shard] + elapsedMs;
+            outageMsByShard[shard] += beginsWithSilence ? NodeState.OVERDUE_AFTER_MS : TICK_MS;
             directory.refreshShard(shard);
         }
     }
@@ -62,19 +60,25 @@ final class ShardOutages {
     private boolean pollRecoveryProgress(int shard) {
         NodeState candidate = directory.findCandidate(shard);
         long previousPosition = candidatePositionByShard[shard];
-        candidatePositionByShard[shard] =
-                candidate == null ? NO_CANDIDATE : candidate.getStatus().getApplied().getPosition();
+        candidatePositionByShard[shard] = candidate == null
+                ? NO_CANDIDATE
+                : candidate.getStatus().getApplied().getPosition();
         return previousPosition != NO_CANDIDATE && candidatePositionByShard[shard] > previousPosition;
     }
 
     /** Returns whether the writes that need {@code shard} are refused at once. */
     boolean isDown(int shard) {
-        return stallMsByShard[shard] >= getHoldLimitMs() && !directory.isWritable(shard);
+        return outageMsByShard[shard] >= getHoldLimitMs() && !hasRecentProgress(shard) && !directory.isWritable(shard);
     }
 
-    /** Returns how long a read may be held while a recovery progresses, which is as long as a write. */
-    long getReadDeadlineMs() {
-        return Math.max(getHoldLimitMs(), environment.getSetting(Setting.WRITE_TIMEOUT_MS));
+    private boolean hasRecentProgress(int shard) {
+        return stallMsByShard[shard] < getHoldLimitMs();
+    }
+
+    /** Returns how long a read of {@code shard} may be held. While a recovery progresses, that is as long as a write. */
+    long getReadDeadlineMs(int shard) {
+        return Math.max(
+                getHoldLimitMs(), hasRecentProgress(shard) ? environment.getSetting(Setting.WRITE_TIMEOUT_MS) : 0);
     }
 
     /** Returns how long a failover may take without progress. */

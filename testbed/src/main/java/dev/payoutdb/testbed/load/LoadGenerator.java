@@ -79,7 +79,8 @@ public final class LoadGenerator implements AutoCloseable {
             workers.add(new Worker(
                     endpoints,
                     observer.getShardMap().shardCount(),
-                    options.connectionCount() / options.threadCount(), options.readTimeout(),
+                    options.connectionCount() / options.threadCount(),
+                    options.readTimeout(),
                     failure::completeExceptionally));
         }
         var _ = scheduler.scheduleWithFixedDelay(this::pollCluster, 0, 250, TimeUnit.MILLISECONDS);

@@ -34,7 +34,12 @@ final class Worker implements AutoCloseable {
     private final RouterClient readClient;
 
     /** {@code failureHandler} receives every exception that a task or a reply's callback throws. */
-    Worker(ClusterEndpoints endpoints, int shardCount, int maxConnections, Duration readTimeout, Consumer<RuntimeException> failureHandler) {
+    Worker(
+            ClusterEndpoints endpoints,
+            int shardCount,
+            int maxConnections,
+            Duration readTimeout,
+            Consumer<RuntimeException> failureHandler) {
         SslContext sslContext = createSslContext(endpoints.caFile());
         this.failureHandler = failureHandler;
         this.writeClient = new RouterClient(this, endpoints, sslContext, shardCount, maxConnections, WRITE_TIMEOUT);

@@ -39,8 +39,12 @@ class ConnectionPoolTest {
                 .listen(0, "127.0.0.1")
                 .await();
         URI url = URI.create("http://127.0.0.1:" + server.actualPort());
-        try (Worker worker =
-                new Worker(new ClusterEndpoints(List.of(url), "", "", url, "", null), 1, CONNECTION_COUNT, LoadGenerator.Options.DEFAULT.readTimeout(), _ -> {})) {
+        try (Worker worker = new Worker(
+                new ClusterEndpoints(List.of(url), "", "", url, "", null),
+                1,
+                CONNECTION_COUNT,
+                LoadGenerator.Options.DEFAULT.readTimeout(),
+                _ -> {})) {
             List<CompletableFuture<Reply>> replies = new ArrayList<>();
             List<HttpServerRequest> heldRequests = new ArrayList<>();
             while (replies.size() < CONNECTION_COUNT) {

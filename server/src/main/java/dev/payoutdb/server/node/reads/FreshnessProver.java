@@ -120,7 +120,8 @@ final class FreshnessProver {
     /** Returns whether a short wait is unlikely to bring the state up to date. */
     boolean isLagging() {
         PendingProof oldest = pendingProofs.peekFirst();
-        return !canFollowChanges() || (oldest != null && loop.monotonicMillis() - oldest.receivedAtMs() > LAG_THRESHOLD_MS);
+        return !canFollowChanges()
+                || (oldest != null && loop.monotonicMillis() - oldest.receivedAtMs() > LAG_THRESHOLD_MS);
     }
 
     /** Returns whether the primary has reported a record that is not applied yet. */

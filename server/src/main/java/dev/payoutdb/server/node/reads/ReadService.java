@@ -97,7 +97,8 @@ public final class ReadService implements RowListener {
     private void writeRoutingHints(ReadReply.Builder reply) {
         reply.setApplied(state.getApplied())
                 .setLagging(prover.isLagging())
-                .setFollowsChanges(prover.canFollowChanges() && changes.getFilter().isLive(loop.nanoTime()));
+                .setFollowsChanges(
+                        prover.canFollowChanges() && changes.getFilter().isLive(loop.nanoTime()));
         getStalenessMs().ifPresent(reply::setStalenessMs);
     }
 }
