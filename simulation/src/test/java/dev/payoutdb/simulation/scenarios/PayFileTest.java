@@ -318,10 +318,12 @@ class PayFileTest extends PayFileScenario {
 
     private long countHomeRows() {
         cluster.runFor(5_000);
-        byte prefix = StateLayout.HOME_PREFIX;
         return cluster.getPrimary(HOME_SHARD)
                 .getStore()
-                .scan(new byte[] {prefix}, new byte[] {(byte) (prefix + 1)}, Integer.MAX_VALUE)
+                .scan(
+                        new byte[] {StateLayout.HOME_PREFIX},
+                        new byte[] {StateLayout.EXPIRING_HOME_PREFIX + 1},
+                        Integer.MAX_VALUE)
                 .size();
     }
 }

@@ -101,7 +101,7 @@ final class RocksDatabase implements RowCatalog {
                     rowDirectory,
                     this,
                     manifest == null ? null : Protos.parse(RowManifest.parser(), manifest),
-                    layout == null ? new RowLayout("", "", RowLayout.DEFAULT_TAIL_BYTES) : layout,
+                    layout == null ? new RowLayout("", "", "", RowLayout.DEFAULT_TAIL_BYTES) : layout,
                     new RowFiles.Executors(sealer, merger, closer));
             rowFiles = opened;
             opened.startCompactions();

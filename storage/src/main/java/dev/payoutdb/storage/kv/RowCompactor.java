@@ -8,10 +8,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.function.ToLongFunction;
 
 /**
  * The background work of {@link RowFiles}. A history row is written three times in its life: to a tail, to that tail's run, and to a
- * merged run. Only its index entry of 8 bytes is merged again. One thread may seal while another merges.
+ * merged run. Only its index entry of 8 bytes, and a row of an expiring table, is merged again. One thread may seal while another merges.
  */
 final class RowCompactor {
     private static final byte[] FIRST_KEY = {};
@@ -20,10 +21,13 @@ final class RowCompactor {
     /** Each index is more than this many times as large as all newer ones together, so 300 million keys have about six. */
     private static final int INDEX_SIZE_RATIO = 3;
 
+    /** The same for the expiring tables' runs, which so take at most twice the size of the oldest. */
+    private static final int EXPIRING_RUN_SIZE_RATIO = 1;
+
     private final RowDirectory directory;
     private final RowVersions versions;
     private final KeyHasher hasher;
-    private final int runsPerMerge;
+    private final RowLayout layout;
 
     /** The sealing thread merges the indexes up to this size, so that they do not pile up during a long merge. */
     private final long maxSmallEntryCount;
@@ -34,7 +38,7 @@ final class RowCompactor {
         this.directory = directory;
         this.versions = versions;
         this.hasher = hasher;
-        runsPerMerge = layout.runsPerMerge();
+        this.layout = layout;
         maxSmallEntryCount = layout.tailBytes() / Long.BYTES;
     }
 
@@ -94,17 +98,12 @@ final class RowCompactor {
         checkNotCancelled();
         List<RunIndex> indexes = versions.peekFiles().indexes();
         boolean hasMergedIndexes = mergeIndexes(indexes.subList(0, findEndOfLargeIndexes(indexes)));
-        return mergeRuns(versions.peekFiles().runs()) || hasMergedIndexes;
+        boolean hasMergedRuns = mergeRuns(versions.peekFiles());
+        return mergeExpiringRuns(versions.peekFiles().expiringRuns()) || hasMergedRuns || hasMergedIndexes;
     }
 
     private boolean mergeIndexes(List<RunIndex> indexes) throws IOException {
-        int start = indexes.size();
-        long newerEntryCount = 0;
-        for (int index = indexes.size() - 1; index >= 0; index--) {
-            long entryCount = indexes.get(index).getEntryCount();
-            start = entryCount <= INDEX_SIZE_RATIO * newerEntryCount ? index : start;
-            newerEntryCount += entryCount;
-        }
+        int start = findMergeStart(indexes, RunIndex::getEntryCount, INDEX_SIZE_RATIO);
         List<RunIndex> inputs = indexes.subList(start, indexes.size());
         if (inputs.size() < 2) {
             return false;
@@ -138,29 +137,68 @@ final class RowCompactor {
     }
 
     /** A merge waits for as many newer runs as it has inputs, and drops the rows that those replace. By then a payout is usually final. */
-    private boolean mergeRuns(List<RowRun> runs) throws IOException {
-        int start =
-                (int) runs.stream().filter(run -> run.getStored().getMerged()).count();
-        int end = start + runsPerMerge;
-        if (runs.size() < end + runsPerMerge) {
+    private boolean mergeRuns(RowFileSet files) throws IOException {
+        List<RowRun> runs = files.runs();
+        int start = files.countMergedRuns();
+        int end = start + layout.runsPerMerge();
+        if (runs.size() < end + layout.runsPerMerge()) {
             return false;
         }
-        List<RowCursor> sources = new ArrayList<>();
-        for (RowRun run : runs.subList(start, end + runsPerMerge)) {
-            sources.add(run.openCursor(FIRST_KEY));
-        }
-        MergedCursor cursor = new MergedCursor(sources);
-        try (RowRunWriter writer =
-                new RowRunWriter(directory, runs.get(end - 1).getStored().getNumber(), true)) {
+        MergedCursor cursor = openCursor(runs.subList(start, end + layout.runsPerMerge()));
+        int number = runs.get(end - 1).getStored().getNumber();
+        try (RowRunWriter historyWriter = new RowRunWriter(directory, number, true);
+                RowRunWriter expiringWriter = new RowRunWriter(directory, number, true)) {
             for (Mutation row = cursor.readNext(); row != null; row = cursor.readNext()) {
                 checkNotCancelled();
-                if (cursor.getSourceIndex() < runsPerMerge) {
+                if (cursor.getSourceIndex() < layout.runsPerMerge()) {
+                    (layout.isExpiring(RowLayout.getPrefix(row.key())) ? expiringWriter : historyWriter).addRow(row);
+                }
+            }
+            RowRun merged = historyWriter.finish();
+            RowRun expiring = expiringWriter.isEmpty() ? null : expiringWriter.finish();
+            versions.replaceFiles(latest -> latest.withRunsMerged(start, end, merged, expiring));
+        }
+        return true;
+    }
+
+    /** A deletion is dropped only together with all older rows, which it would otherwise expose. */
+    private boolean mergeExpiringRuns(List<RowRun> runs) throws IOException {
+        int start = findMergeStart(runs, run -> run.getStored().getFile().getByteCount(), EXPIRING_RUN_SIZE_RATIO);
+        if (runs.size() - start < 2) {
+            return false;
+        }
+        MergedCursor cursor = openCursor(runs.subList(start, runs.size()));
+        try (RowRunWriter writer =
+                new RowRunWriter(directory, runs.getLast().getStored().getNumber(), true)) {
+            for (Mutation row = cursor.readNext(); row != null; row = cursor.readNext()) {
+                checkNotCancelled();
+                if (row.value() != null || start > 0) {
                     writer.addRow(row);
                 }
             }
             RowRun merged = writer.finish();
-            versions.replaceFiles(latest -> latest.withRunsMerged(start, end, merged));
+            versions.replaceFiles(latest -> latest.withExpiringRunsMerged(start, merged));
         }
         return true;
+    }
+
+    private static MergedCursor openCursor(List<RowRun> runs) throws IOException {
+        List<RowCursor> sources = new ArrayList<>();
+        for (RowRun run : runs) {
+            sources.add(run.openCursor(FIRST_KEY));
+        }
+        return new MergedCursor(sources);
+    }
+
+    /** Returns the index of the oldest file that is at most {@code sizeRatio} times as large as all newer ones together. */
+    private static <T> int findMergeStart(List<T> files, ToLongFunction<T> getSize, int sizeRatio) {
+        int start = files.size();
+        long newerSize = 0;
+        for (int index = files.size() - 1; index >= 0; index--) {
+            long size = getSize.applyAsLong(files.get(index));
+            start = size <= sizeRatio * newerSize ? index : start;
+            newerSize += size;
+        }
+        return start;
     }
 }

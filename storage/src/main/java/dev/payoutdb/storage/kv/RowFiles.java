@@ -69,14 +69,19 @@ final class RowFiles implements AutoCloseable {
         layout = new RowLayout(
                 manifest.getResidentPrefixes(),
                 manifest.getHistoryPrefixes(),
+                manifest.getExpiringPrefixes(),
                 requested.tailBytes(),
                 requested.runsPerMerge());
         hasher = new KeyHasher(manifest.getHashKeyLow(), manifest.getHashKeyHigh());
         RowFileSet files = stored == null ? RowFileSet.create(directory) : RowFileSet.open(directory, stored, hasher);
         directory.deleteFilesExcept(
                 files.listFiles().keySet().stream().map(RowFile::getName).toList());
-        RowManifest constants =
-                manifest.toBuilder().clearTails().clearRuns().clearIndexes().build();
+        RowManifest constants = manifest.toBuilder()
+                .clearTails()
+                .clearRuns()
+                .clearExpiringRuns()
+                .clearIndexes()
+                .build();
         versions = new RowVersions(directory, catalog, constants, files, executors.closer());
         compactor = new RowCompactor(directory, versions, hasher, layout);
         if (stored == null) {
@@ -91,6 +96,7 @@ final class RowFiles implements AutoCloseable {
                 .setHashKeyHigh(directory.createRandomId())
                 .setResidentPrefixes(layout.residentPrefixes())
                 .setHistoryPrefixes(layout.historyPrefixes())
+                .setExpiringPrefixes(layout.expiringPrefixes())
                 .build();
     }
 
@@ -107,9 +113,10 @@ final class RowFiles implements AutoCloseable {
         long hash = hasher.hash(key);
         try (RowVersions.Version version = versions.acquire()) {
             RowFileSet files = version.getFiles();
-            Mutation row = layout.isResident(RowLayout.getPrefix(key))
+            int prefix = RowLayout.getPrefix(key);
+            Mutation row = layout.isResident(prefix)
                     ? files.residentLog().log().findRow(key, hash)
-                    : files.findHistoryRow(key, hash);
+                    : files.findHistoryRow(key, hash, layout.isExpiring(prefix));
             return row == null ? null : row.value();
         }
     }

@@ -37,7 +37,7 @@ final class RowReader implements AutoCloseable {
         if (layout.isResident(RowLayout.getPrefix(startKey))) {
             sources.add(openCursor(files.residentLog(), startKey));
         } else {
-            for (RowRun run : files.runs()) {
+            for (RowRun run : files.listRuns(layout.isExpiring(RowLayout.getPrefix(startKey)))) {
                 sources.add(run.openCursor(startKey));
             }
             files.tails().forEach(tail -> sources.add(openCursor(tail, startKey)));

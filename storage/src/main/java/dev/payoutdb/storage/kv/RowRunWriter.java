@@ -9,6 +9,7 @@ import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link RowRun} from rows in ascending order. */
 @SuppressWarnings("ByteBufferBackingArray") // No buffer is a slice.
@@ -35,7 +36,7 @@ final class RowRunWriter implements AutoCloseable {
         }
     }
 
-    private final RowFileWriter writer;
+    private final RowDirectory directory;
     private final StoredRun.Builder stored;
     private final int pageBytes;
     private final ZstdCompressCtx compressor;
@@ -44,11 +45,25 @@ final class RowRunWriter implements AutoCloseable {
     private final PageBuilder root = new PageBuilder();
     private byte[] lastKey = {};
 
-    RowRunWriter(RowDirectory directory, int number, boolean isMerged) throws IOException {
-        writer = new RowFileWriter(directory, directory.createFile(RowFile.Kind.RUN));
+    /** The first page creates the file. */
+    private @Nullable RowFileWriter openWriter;
+
+    RowRunWriter(RowDirectory directory, int number, boolean isMerged) {
+        this.directory = directory;
         stored = StoredRun.newBuilder().setNumber(number).setMerged(isMerged);
         pageBytes = isMerged ? MERGED_PAGE_BYTES : UNMERGED_PAGE_BYTES;
         compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+    }
+
+    boolean isEmpty() {
+        return leaf.rows.position() == 0;
+    }
+
+    private RowFileWriter getWriter() throws IOException {
+        if (openWriter == null) {
+            openWriter = new RowFileWriter(directory, directory.createFile(RowFile.Kind.RUN));
+        }
+        return openWriter;
     }
 
     void addRow(Mutation row) throws IOException {
@@ -70,6 +85,7 @@ final class RowRunWriter implements AutoCloseable {
 
     /** Writes and empties {@code page}, and returns its row for the parent. */
     private Mutation writePage(PageBuilder page, boolean compresses) throws IOException {
+        RowFileWriter writer = getWriter();
         long offset = writer.getByteCount();
         int rawBytes = page.rows.position();
         ByteBuffer block = writer.beginBlock(
@@ -97,6 +113,7 @@ final class RowRunWriter implements AutoCloseable {
         writeLeaf();
         root.addRow(writePage(directoryPage, false));
         byte[] rootPointer = requireNonNull(writePage(root, false).value());
+        RowFileWriter writer = getWriter();
         writer.beginBlock(RowFile.POINTER_BYTES).put(rootPointer);
         writer.endBlock();
         return new RowRun(writer.getFile(), stored.setFile(writer.sync()).build());

@@ -202,7 +202,7 @@ class RocksKeyValueStoreTest {
 
         public static void main(String[] arguments) {
             // Every key begins with a zero byte.
-            RowLayout layout = arguments.length > 1 ? new RowLayout("", "\0", 3 << 20, 2) : null;
+            RowLayout layout = arguments.length > 1 ? new RowLayout("", "\0", "", 3 << 20, 2) : null;
             KeyValueStore store = RocksKeyValueStore.open(Path.of(arguments[0]), layout);
             for (int batch = 0; !System.out.checkError(); batch++) {
                 store.write(createBatch(batch));

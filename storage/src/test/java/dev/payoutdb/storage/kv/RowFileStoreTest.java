@@ -40,7 +40,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Tests a {@link RocksKeyValueStore} with row files, beside its background threads. */
 @Timeout(300)
 class RowFileStoreTest {
-    private static final RowLayout LAYOUT = new RowLayout("a", "cp", 16 << 10, 2);
+    private static final RowLayout LAYOUT = new RowLayout("a", "p", "c", 16 << 10, 2);
 
     @TempDir
     Path root;
@@ -112,7 +112,7 @@ class RowFileStoreTest {
     @Test
     void mergesSmallAndLargeIndexesAtTheSameTime() {
         // An index is large from 128 entries.
-        try (KeyValueStore store = RocksKeyValueStore.open(root, new RowLayout("a", "cp", 1 << 10, 2))) {
+        try (KeyValueStore store = RocksKeyValueStore.open(root, new RowLayout("a", "p", "c", 1 << 10, 2))) {
             for (int count = 0; count < 5; count++) {
                 writeRows(store, 30);
                 model.assertMatches(store);
@@ -122,7 +122,7 @@ class RowFileStoreTest {
 
     @Test
     void showsConcurrentReadersWholeWritesAndNoOlderRow() {
-        try (KeyValueStore store = RocksKeyValueStore.open(root, new RowLayout("a", "cp", 2 << 10, 2))) {
+        try (KeyValueStore store = RocksKeyValueStore.open(root, new RowLayout("a", "p", "c", 2 << 10, 2))) {
             writeCounter(store, 0);
             CompletableFuture<?> writer = CompletableFuture.runAsync(
                     () -> IntStream.range(1, 300).forEach(step -> writeCounter(store, step)));

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link RowFiles} on one thread, with a model of RocksDB, under power loss, damage and a full disk. */
 class RowFilesFaultTest {
-    private static final RowLayout LAYOUT = new RowLayout("a", "cp", 4 << 10, 2);
+    private static final RowLayout LAYOUT = new RowLayout("a", "p", "c", 4 << 10, 2);
     private static final RowFiles.Executors DIRECT =
             new RowFiles.Executors(Runnable::run, Runnable::run, Runnable::run);
     private static final int WRITE_COUNT = 40;
@@ -172,6 +172,7 @@ class RowFilesFaultTest {
         assertThat(failures).isEmpty();
         RowManifest last = catalog.candidates.getLast().manifest();
         assertThat(last.getRunsList()).anyMatch(StoredRun::getMerged);
+        assertThat(last.getExpiringRunsList()).isNotEmpty();
         assertThat(last.getIndexesCount()).isLessThan(4);
         assertThat(last.getResidentLog().getByteCount()).isLessThan(40_000);
     }
@@ -196,6 +197,32 @@ class RowFilesFaultTest {
             assertThat(catalog.damage).isEmpty();
         }
         MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    @Test
+    void freesTheSpaceOfReplacedAndDeletedRowsOfAnExpiringTable() throws IOException {
+        ModelCatalog catalog = new ModelCatalog();
+        Random random = new Random(8);
+        int liveRowCount = 200;
+        byte[] value = new byte[100];
+        try (RowFiles files = new RowFiles(new ModelDirectory(root, 8), catalog, null, LAYOUT, DIRECT)) {
+            for (int index = 0; index < 50 * liveRowCount; index++) {
+                random.nextBytes(value);
+                files.write(
+                        List.of(
+                                new Mutation(encode("c" + index), value),
+                                new Mutation(encode("c" + (index - liveRowCount)), null)),
+                        catalog.createBatch());
+            }
+
+            for (int index = 0; index < 50 * liveRowCount; index++) {
+                assertThat(files.get(encode("c" + index)) != null).isEqualTo(index >= 49 * liveRowCount);
+            }
+        }
+        assertThat(catalog.candidates.getLast().manifest().getExpiringRunsList().stream()
+                        .mapToLong(run -> run.getFile().getByteCount())
+                        .sum())
+                .isBetween(1L, 3L * liveRowCount * value.length);
     }
 
     @Test
@@ -309,8 +336,8 @@ class RowFilesFaultTest {
     void sortsALogOneWindowAtATime(int windowKeyCount) throws IOException {
         RowModel model = new RowModel(7, "cp", 200);
         ModelCatalog catalog = new ModelCatalog();
-        try (RowFiles files =
-                new RowFiles(new ModelDirectory(root, 7), catalog, null, new RowLayout("", "cp", 1 << 30), DIRECT)) {
+        try (RowFiles files = new RowFiles(
+                new ModelDirectory(root, 7), catalog, null, new RowLayout("", "cp", "", 1 << 30), DIRECT)) {
             for (int count = 0; count < WRITE_COUNT; count++) {
                 writeNext(files, catalog, model);
             }

@@ -21,6 +21,7 @@ import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageClaimList;
+import dev.payoutdb.server.node.state.payrun.HomeTable;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -80,6 +81,15 @@ final class PayFileBook {
         prefix.copyTo(key);
         id.copyTo(key.put((byte) table));
         return UnsafeByteOperations.unsafeWrap(key.array());
+    }
+
+    private ByteString createClaimsKey(byte keyPrefix, char table, ByteString id) {
+        byte[] key = new byte[prefix.size() + 2 + id.size()];
+        key[0] = keyPrefix;
+        prefix.copyTo(key, 1);
+        key[prefix.size() + 1] = (byte) table;
+        id.copyTo(key, prefix.size() + 2);
+        return UnsafeByteOperations.unsafeWrap(key);
     }
 
     private ByteString createKey(char table, long fileNumber, int index) {
@@ -283,11 +293,11 @@ final class PayFileBook {
 
     /** Returns the key of the claims with this idempotency key. They never expire. */
     ByteString getManifestKey(String idempotencyKey) {
-        return createKey('k', ByteString.copyFromUtf8(idempotencyKey));
+        return createClaimsKey(HomeTable.PERMANENT_KEY_PREFIX, 'k', ByteString.copyFromUtf8(idempotencyKey));
     }
 
     ByteString getDestinationKey(WageClaim row) {
-        return createKey('d', row.getDestinationHash());
+        return createClaimsKey(HomeTable.EXPIRING_KEY_PREFIX, 'd', row.getDestinationHash());
     }
 
     /** Returns the key of the claims that share {@code parts}. The first names the index, and none has a control character. */
@@ -295,7 +305,7 @@ final class PayFileBook {
         byte[] hash = Hashing.sha256()
                 .hashString(String.join("\0", parts), StandardCharsets.UTF_8)
                 .asBytes();
-        return createKey('t', ByteString.copyFrom(hash, 0, TERM_HASH_BYTES));
+        return createClaimsKey(HomeTable.EXPIRING_KEY_PREFIX, 't', ByteString.copyFrom(hash, 0, TERM_HASH_BYTES));
     }
 
     WageClaimList getClaims(ByteString key) {

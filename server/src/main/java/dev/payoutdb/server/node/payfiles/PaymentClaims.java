@@ -15,6 +15,7 @@ import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payrun.HomeTable;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A dated file of default instead reserves each row's key for its account, because a payout without a run bypasses the home shard.
  */
 final class PaymentClaims {
-    private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {1});
+    private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {HomeTable.PERMANENT_KEY_PREFIX, 0});
     private static final int HASH_BYTES = 16;
     private static final ByteString DEFAULT_OWNER = ByteString.copyFromUtf8(Employers.DEFAULT);
 

@@ -26,7 +26,10 @@ public final class StateStores {
     public static RocksKeyValueStore openStore(Path directory, Topology topology) {
         RowLayout layout = new RowLayout(
                 String.valueOf(StateLayout.ACCOUNT_PREFIX),
-                String.valueOf(new char[] {StateLayout.CLAIM_PREFIX, StateLayout.PAYOUT_PREFIX}),
+                String.valueOf(new char[] {
+                    StateLayout.CLAIM_PREFIX, StateLayout.PAYOUT_PREFIX, StateLayout.PERMANENT_HOME_PREFIX
+                }),
+                String.valueOf(StateLayout.EXPIRING_HOME_PREFIX),
                 topology.getSetting(Setting.ROW_TAIL_BYTES));
         return topology.getSetting(Setting.ROW_FILES_ENABLED) == 1
                 ? RocksKeyValueStore.open(directory, layout)

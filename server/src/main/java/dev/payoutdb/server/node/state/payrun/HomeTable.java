@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state.payrun;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -28,6 +29,12 @@ public final class HomeTable implements WriteBackTable {
     /** The first byte of the keys that {@link #scanRows} finds. */
     public static final byte ORDERED_KEY_PREFIX = 0;
 
+    /** The first byte of the random keys whose rows rarely change. The store never frees their space. */
+    public static final byte PERMANENT_KEY_PREFIX = 1;
+
+    /** The first byte of the random keys whose rows are replaced or deleted within weeks. */
+    public static final byte EXPIRING_KEY_PREFIX = 2;
+
     /** The heap that a changed row takes beside its bytes. */
     private static final int ROW_OVERHEAD_BYTES = 48;
 
@@ -53,15 +60,36 @@ public final class HomeTable implements WriteBackTable {
         }
     }
 
+    /** The changed rows of one table of the store. An empty value is a deletion. */
+    private static final class Partition {
+        final byte tablePrefix;
+        PackedRows dirty = new PackedRows();
+        PackedRows frozen = new PackedRows();
+
+        Partition(char tablePrefix) {
+            this.tablePrefix = (byte) tablePrefix;
+        }
+
+        Iterable<Mutation> freezeGeneration(KeyValueStore store) {
+            PackedRows generation = dirty;
+            dirty = frozen;
+            frozen = generation;
+            return () -> Iterators.transform(
+                    generation.iterateRows(tablePrefix, store.needsSortedKeys(tablePrefix)),
+                    row -> requireNonNull(row.value()).length == 0 ? new Mutation(row.key(), null) : row);
+        }
+    }
+
     private final KeyValueStore store;
+    private final Partition otherRows = new Partition(StateLayout.HOME_PREFIX);
+    private final Partition permanentRows = new Partition(StateLayout.PERMANENT_HOME_PREFIX);
+    private final Partition expiringRows = new Partition(StateLayout.EXPIRING_HOME_PREFIX);
+    private final List<Partition> partitions = List.of(otherRows, permanentRows, expiringRows);
 
     /** Has only keys whose row in the store is current. A change or the first use removes its key. */
     private final SequencedMap<ByteString, Slot> readAhead = new LinkedHashMap<>();
 
-    // An empty value is a deletion.
-    private PackedRows dirty = new PackedRows();
-    private PackedRows frozen = new PackedRows();
-    // Those of the same changes whose keys are ordered.
+    // The changes whose keys are ordered.
     private NavigableMap<ByteString, ByteString> orderedDirty = createOrderedMap();
     private NavigableMap<ByteString, ByteString> orderedFrozen = createOrderedMap();
     private long dirtyBytes;
@@ -72,10 +100,12 @@ public final class HomeTable implements WriteBackTable {
 
     public void applyUpdate(HomeUpdate update) {
         for (HomeUpdate.Change change : update.getChangesList()) {
-            dirty.put(
-                    change.getKey().toByteArray(),
-                    change.getValue().toByteArray(),
-                    change.getValue().size());
+            getPartition(change.getKey())
+                    .dirty
+                    .put(
+                            change.getKey().toByteArray(),
+                            change.getValue().toByteArray(),
+                            change.getValue().size());
             if (change.getKey().byteAt(0) == ORDERED_KEY_PREFIX) {
                 orderedDirty.put(change.getKey(), change.getValue());
             }
@@ -101,8 +131,9 @@ public final class HomeTable implements WriteBackTable {
     private @Nullable ByteString findChangedRow(ByteString key) {
         byte[] keyBytes = key.toByteArray();
         int hash = PackedRows.computeHash(keyBytes);
-        byte[] row = dirty.get(keyBytes, hash);
-        row = row != null ? row : frozen.get(keyBytes, hash);
+        Partition partition = getPartition(key);
+        byte[] row = partition.dirty.get(keyBytes, hash);
+        row = row != null ? row : partition.frozen.get(keyBytes, hash);
         return row == null ? null : UnsafeByteOperations.unsafeWrap(row);
     }
 
@@ -173,27 +204,31 @@ public final class HomeTable implements WriteBackTable {
     @Override
     public Iterable<Mutation> freezeGeneration() {
         dropFrozenGeneration();
-        PackedRows generation = dirty;
-        dirty = frozen;
-        frozen = generation;
         orderedFrozen = orderedDirty;
         orderedDirty = createOrderedMap();
         dirtyBytes = 0;
-        byte prefix = StateLayout.HOME_PREFIX;
-        return () -> Iterators.transform(
-                generation.iterateRows(prefix, store.needsSortedKeys(prefix)),
-                row -> requireNonNull(row.value()).length == 0 ? new Mutation(row.key(), null) : row);
+        return Iterables.concat(partitions.stream()
+                .map(partition -> partition.freezeGeneration(store))
+                .toList());
     }
 
     @Override
     public void dropFrozenGeneration() {
         orderedFrozen = createOrderedMap();
-        frozen.clear();
+        partitions.forEach(partition -> partition.frozen.clear());
     }
 
-    private static byte[] encodeKey(ByteString key) {
+    private Partition getPartition(ByteString key) {
+        return switch (key.byteAt(0)) {
+            case PERMANENT_KEY_PREFIX -> permanentRows;
+            case EXPIRING_KEY_PREFIX -> expiringRows;
+            default -> otherRows;
+        };
+    }
+
+    private byte[] encodeKey(ByteString key) {
         byte[] encoded = new byte[1 + key.size()];
-        encoded[0] = StateLayout.HOME_PREFIX;
+        encoded[0] = getPartition(key).tablePrefix;
         key.copyTo(encoded, 1);
         return encoded;
     }

@@ -34,6 +34,8 @@ public final class StateLayout {
     public static final char SALVAGE_PREFIX = 'S';
     public static final char SALVAGE_INDEX_PREFIX = 'R';
     public static final char HOME_PREFIX = 'A';
+    public static final char PERMANENT_HOME_PREFIX = 'B';
+    public static final char EXPIRING_HOME_PREFIX = 'C';
     public static final char HELD_PREFIX = 'H';
     public static final char HOLD_PREFIX = 'I';
     public static final char UNCLAIMED_COUNT_PREFIX = 'N';
