@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -50,6 +51,7 @@ final class RocksDatabase implements RowCatalog {
     private final ExecutorService closer = createExecutor("row-closer");
 
     private @Nullable RowFiles rowFiles;
+    private volatile @Nullable String damage;
 
     private RocksDatabase(
             Path directory, RocksDB handle, RocksOptions options, BiConsumer<RocksDatabase, String> onDamage) {
@@ -216,7 +218,14 @@ final class RocksDatabase implements RowCatalog {
 
     @Override
     public void recordDamage(DamagedStoreException error) {
-        onDamage.accept(this, String.valueOf(error.getMessage()));
+        String description = String.valueOf(error.getMessage());
+        damage = description;
+        onDamage.accept(this, description);
+    }
+
+    /** Returns the last damage that {@code onDamage} has received, possibly before {@link #open} returned. */
+    Optional<String> findDamage() {
+        return Optional.ofNullable(damage);
     }
 
     RuntimeException wrapFailure(String operationName, Exception cause) {

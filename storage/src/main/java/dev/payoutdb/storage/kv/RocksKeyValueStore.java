@@ -417,7 +417,10 @@ public final class RocksKeyValueStore implements KeyValueStore {
         damage = Files.exists(marker) ? new String(Files.readAllBytes(marker), StandardCharsets.UTF_8) : null;
         options.getDatabaseOptions().setDisableAutoCompactions(damage != null);
         // Moving a damaged table to row files would fail, so that waits for the repair.
-        database = RocksDatabase.open(current, options, damage == null ? layout : null, this::recordDamage);
+        RocksDatabase opened = RocksDatabase.open(current, options, damage == null ? layout : null, this::recordDamage);
+        database = opened;
+        // recordDamage has ignored what the open and the first compactions found.
+        opened.findDamage().ifPresent(description -> recordDamage(opened, description));
         options.getDatabaseOptions().setDisableAutoCompactions(false);
     }
 

@@ -28,10 +28,11 @@ record RowFileSet(
                 List.of());
     }
 
-    static RowFileSet open(RowDirectory directory, RowManifest manifest, KeyHasher hasher) throws IOException {
+    static RowFileSet open(RowDirectory directory, RowManifest manifest, KeyHasher hasher, RowCatalog catalog)
+            throws IOException {
         List<RowLog.Extent> tails = new ArrayList<>();
         for (StoredRowFile tail : manifest.getTailsList()) {
-            tails.add(RowLog.open(directory, tail, hasher));
+            tails.add(RowLog.open(directory, tail, hasher, catalog));
         }
         List<RunIndex> indexes = new ArrayList<>();
         for (StoredRunIndex index : manifest.getIndexesList()) {
@@ -41,7 +42,7 @@ record RowFileSet(
                     index));
         }
         return new RowFileSet(
-                RowLog.open(directory, manifest.getResidentLog(), hasher),
+                RowLog.open(directory, manifest.getResidentLog(), hasher, catalog),
                 tails,
                 openRuns(directory, manifest.getRunsList()),
                 openRuns(directory, manifest.getExpiringRunsList()),

@@ -1,9 +1,11 @@
 package dev.payoutdb.storage.kv;
 
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.StoredRowFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to a {@link RowFile} through a buffer, and keeps the checksum of the whole file. */
 @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here, so it has no offset.
@@ -16,6 +18,7 @@ final class RowFileWriter {
     private final RowDirectory directory;
     private final RowFile file;
     private final CRC32C checksum = new CRC32C();
+    private final @Nullable LogParity parity;
     private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private int blockStart;
     private long writtenBytes;
@@ -25,6 +28,7 @@ final class RowFileWriter {
     RowFileWriter(RowDirectory directory, RowFile file) {
         this.directory = directory;
         this.file = file;
+        parity = RowFile.Kind.LOG.matchesName(file.getName()) ? new LogParity() : null;
     }
 
     /** Verifies the bytes of {@code file} that {@code stored} describes, and discards those after them. */
@@ -32,13 +36,13 @@ final class RowFileWriter {
         RowFileWriter writer = new RowFileWriter(directory, file);
         long byteCount = stored.getByteCount();
         for (long offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
-            writer.checksum.update(file.readBytes(offset, (int) Math.min(BUFFER_BYTES, byteCount - offset)));
+            byte[] bytes = file.readBytes(offset, (int) Math.min(BUFFER_BYTES, byteCount - offset));
+            writer.countWrittenBytes(bytes, bytes.length);
         }
         if ((int) writer.checksum.getValue() != stored.getChecksum()) {
             throw file.createDamageError("fails its checksum");
         }
         file.getChannel().truncate(byteCount).position(byteCount);
-        writer.writtenBytes = byteCount;
         writer.syncedBytes = byteCount;
         return writer;
     }
@@ -79,11 +83,18 @@ final class RowFileWriter {
 
     private void writeBuffer() throws IOException {
         if (buffer.position() > 0) {
-            checksum.update(buffer.array(), 0, buffer.position());
-            writtenBytes += buffer.position();
+            countWrittenBytes(buffer.array(), buffer.position());
             directory.appendBytes(file, buffer.flip());
             buffer.clear();
         }
+    }
+
+    private void countWrittenBytes(byte[] bytes, int byteCount) {
+        checksum.update(bytes, 0, byteCount);
+        if (parity != null) {
+            parity.addBytes(bytes, byteCount, writtenBytes);
+        }
+        writtenBytes += byteCount;
     }
 
     private void syncFile() throws IOException {
@@ -101,6 +112,7 @@ final class RowFileWriter {
                 .setId(file.getId())
                 .setByteCount(writtenBytes)
                 .setChecksum((int) checksum.getValue())
+                .setParity(parity == null ? ByteString.EMPTY : parity.encode(writtenBytes))
                 .build();
     }
 }

@@ -73,7 +73,8 @@ final class RowFiles implements AutoCloseable {
                 requested.tailBytes(),
                 requested.runsPerMerge());
         hasher = new KeyHasher(manifest.getHashKeyLow(), manifest.getHashKeyHigh());
-        RowFileSet files = stored == null ? RowFileSet.create(directory) : RowFileSet.open(directory, stored, hasher);
+        RowFileSet files =
+                stored == null ? RowFileSet.create(directory) : RowFileSet.open(directory, stored, hasher, catalog);
         directory.deleteFilesExcept(
                 files.listFiles().keySet().stream().map(RowFile::getName).toList());
         RowManifest constants = manifest.toBuilder()

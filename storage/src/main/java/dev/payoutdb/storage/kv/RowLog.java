@@ -26,7 +26,12 @@ final class RowLog {
     private static final int MAX_SLOT_COUNT = 1 << (Long.SIZE - OFFSET_BITS);
 
     /** The durable state of a log at one commit. */
-    record Extent(RowLog log, MappedRows rows, StoredRowFile stored) {}
+    record Extent(RowLog log, MappedRows rows, StoredRowFile stored) {
+        /** As {@link RowLogRepair#repairFile}. */
+        boolean repairFile() throws IOException {
+            return RowLogRepair.repairFile(log.directory, rows.file(), stored);
+        }
+    }
 
     private final RowDirectory directory;
     private final RowFile file;
@@ -57,13 +62,22 @@ final class RowLog {
     }
 
     /** Reads the whole log to build its hash table, which also brings it into the page cache. */
-    static Extent open(RowDirectory directory, StoredRowFile stored, KeyHasher hasher) throws IOException {
+    static Extent open(RowDirectory directory, StoredRowFile stored, KeyHasher hasher, RowCatalog catalog)
+            throws IOException {
+        RowFile file = directory.openFile(RowFile.Kind.LOG, stored);
+        RowFileWriter writer;
+        try {
+            writer = RowFileWriter.resume(directory, file, stored);
+        } catch (DamagedStoreException e) {
+            if (!RowLogRepair.repairFile(directory, file, stored)) {
+                throw e;
+            }
+            catalog.recordDamage(e);
+            writer = RowFileWriter.resume(directory, file, stored);
+        }
         // A compacted log is in the order of its hashes, which would take quadratic time to insert into a growing
         // table.
-        RowLog log = new RowLog(
-                directory,
-                RowFileWriter.resume(directory, directory.openFile(RowFile.Kind.LOG, stored), stored),
-                stored.getSlotCount());
+        RowLog log = new RowLog(directory, writer, stored.getSlotCount());
         Extent extent = log.sync();
         for (long offset = 0; offset < stored.getByteCount(); ) {
             byte[] block = extent.rows().readBlock(offset);

@@ -40,7 +40,9 @@ final class RowReader implements AutoCloseable {
             for (RowRun run : files.listRuns(layout.isExpiring(RowLayout.getPrefix(startKey)))) {
                 sources.add(run.openCursor(startKey));
             }
-            files.tails().forEach(tail -> sources.add(openCursor(tail, startKey)));
+            for (RowLog.Extent tail : files.tails()) {
+                sources.add(openCursor(tail, startKey));
+            }
         }
         RowCursor cursor = new MergedCursor(sources);
         for (Mutation row = cursor.readNext();
@@ -54,10 +56,17 @@ final class RowReader implements AutoCloseable {
         return true;
     }
 
-    private RowCursor openCursor(RowLog.Extent extent, byte[] startKey) {
-        return logCursors
-                .computeIfAbsent(extent.log(), _ -> new SortedRows(extent.rows(), sortedEndKey))
-                .seek(startKey);
+    private RowCursor openCursor(RowLog.Extent extent, byte[] startKey) throws IOException {
+        SortedRows cursor = logCursors.computeIfAbsent(extent.log(), _ -> new SortedRows(extent.rows(), sortedEndKey));
+        try {
+            return cursor.seek(startKey);
+        } catch (DamagedStoreException e) {
+            if (!extent.repairFile()) {
+                throw e;
+            }
+            version.recordDamage(e);
+            return cursor.seek(startKey);
+        }
     }
 
     @Override

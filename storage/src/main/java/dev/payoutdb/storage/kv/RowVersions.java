@@ -40,6 +40,10 @@ final class RowVersions {
             return files;
         }
 
+        void recordDamage(DamagedStoreException error) {
+            catalog.recordDamage(error);
+        }
+
         private boolean tryRetain() {
             int count = referenceCount.get();
             while (count > 0 && !referenceCount.compareAndSet(count, count + 1)) {

@@ -3,11 +3,8 @@ package dev.payoutdb.storage.kv;
 import static dev.payoutdb.storage.kv.RowModel.decodeRows;
 import static dev.payoutdb.storage.kv.RowModel.decodeValue;
 import static dev.payoutdb.storage.kv.RowModel.encode;
-import static dev.payoutdb.testsupport.SetUp.computeSetUp;
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,7 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests a {@link RocksKeyValueStore} with row files, beside its background threads. */
 @Timeout(300)
@@ -340,23 +336,32 @@ class RowFileStoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A damaged row of a log has no known key, so no range of its table is readable",
-            withExceptions = AssertionError.class)
-    void scansTheRowsBeforeADamagedRowOfALog() {
-        try (RocksKeyValueStore store = computeSetUp(() -> RocksKeyValueStore.open(root, LAYOUT))) {
-            runSetUp(() -> {
-                store.write(IntStream.range(100, 200)
-                        .mapToObj(index -> createRow("a" + index, "x".repeat(100)))
-                        .toList());
-                RowFilesFaultTest.flipBit(findFile(".rows"), 8_000);
-                store.verifyFiles(_ -> {});
-                assertThat(store.findDamage()).isPresent();
-            });
+    void scansAllRowsOfALogWithADamagedRow() throws IOException {
+        try (RocksKeyValueStore store = RocksKeyValueStore.open(root, LAYOUT)) {
+            store.write(IntStream.range(100, 200)
+                    .mapToObj(index -> createRow("a" + index, "x".repeat(100)))
+                    .toList());
+            RowFilesFaultTest.flipBit(findFile(".rows"), 8_000);
 
             try (KeyValueStore.Snapshot snapshot = store.createSnapshot()) {
-                assertThatCode(() -> assertThat(snapshot.scan(encode("a"), 1)).hasSize(1))
-                        .doesNotThrowAnyException();
+                assertThat(RowModel.readAllRows(snapshot))
+                        .extracting(Map.Entry::getValue)
+                        .hasSize(100)
+                        .containsOnly("x".repeat(100));
+            }
+            assertThat(store.findDamage()).isPresent();
+        }
+    }
+
+    @Test
+    void opensADamagedLogAndRecordsItsDamage() throws IOException {
+        createSealedStore().close();
+        RowFilesFaultTest.flipBit(findFile(".rows"), 5);
+
+        for (int start = 0; start < 2; start++) {
+            try (KeyValueStore store = RocksKeyValueStore.open(root, LAYOUT)) {
+                assertThat(store.findDamage().orElseThrow()).contains(".rows");
+                assertThat(store.get(encode("a"))).isEqualTo(encode("1"));
             }
         }
     }

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs {@link RowFiles} on one thread, with a model of RocksDB, under power loss, damage and a full disk. */
 class RowFilesFaultTest {
     private static final RowLayout LAYOUT = new RowLayout("a", "p", "c", 4 << 10, 2);
+    private static final RowLayout UNSEALED_LAYOUT = new RowLayout("", "cp", "", 1 << 30);
     private static final RowFiles.Executors DIRECT =
             new RowFiles.Executors(Runnable::run, Runnable::run, Runnable::run);
     private static final int WRITE_COUNT = 40;
@@ -242,12 +244,15 @@ class RowFilesFaultTest {
                 StoredRowFile stored = file.getValue();
                 for (long offset = 0; offset < stored.getByteCount(); offset += offset < 24 ? 1 : 211) {
                     flipBit(path, offset);
+                    assertThat(RowFileVerifier.findDamage(path, stored.getByteCount(), stored.getChecksum(), _ -> {}))
+                            .isPresent();
                     if (countDamagedReads(files, model) > 0) {
                         damagedKinds.add(MoreFiles.getFileExtension(path));
                     }
-                    assertThat(RowFileVerifier.findDamage(path, stored.getByteCount(), stored.getChecksum(), _ -> {}))
-                            .isPresent();
-                    flipBit(path, offset);
+                    // The scan has repaired a log.
+                    if (stored.getParity().isEmpty()) {
+                        flipBit(path, offset);
+                    }
                 }
                 assertThat(RowFileVerifier.findDamage(path, stored.getByteCount(), stored.getChecksum(), _ -> {}))
                         .isEmpty();
@@ -295,7 +300,51 @@ class RowFilesFaultTest {
 
             assertThat(catalog.damage).hasSize(1);
             assertThatThrownBy(() -> files.get(encode("p-damaged"))).isInstanceOf(DamagedStoreException.class);
-            assertThat(countDamagedReads(files, model)).isEqualTo(1);
+            NavigableMap<String, String> expected = model.copyRows();
+            expected.put("p-damaged", "value");
+            assertRows(files, model, expected);
+        }
+    }
+
+    @Test
+    void repairsALogWhoseDamageLiesInDistinctColumnsAndChangesNoOther() throws IOException {
+        RowModel model = new RowModel(9, "cp", 200);
+        ModelCatalog catalog = new ModelCatalog();
+        Random random = new Random(9);
+        int stripeBytes = LogParity.STRIPE_BYTES;
+        try (RowFiles files = new RowFiles(new ModelDirectory(root, 9), catalog, null, UNSEALED_LAYOUT, DIRECT)) {
+            for (int count = 0; count < WRITE_COUNT; count++) {
+                writeNext(files, catalog, model);
+            }
+            files.write(List.of(createRow("p-large", "x".repeat(3 * stripeBytes))), catalog.createBatch());
+            RowLog.Extent tail = files.getVersions().peekFiles().tails().getFirst();
+            Path path = root.resolve(tail.rows().file().getName());
+            byte[] original = Files.readAllBytes(path);
+
+            for (int count = 0; count < 200; count++) {
+                int byteCount = 512 << random.nextInt(6);
+                int offset = random.nextInt(original.length / 512) * 512;
+                byte[] damaged = original.clone();
+                Arrays.fill(damaged, offset, Math.min(original.length, offset + byteCount), (byte) random.nextInt());
+                Files.write(path, damaged, StandardOpenOption.WRITE);
+
+                assertThat(tail.repairFile())
+                        .as("offset=%d, byteCount=%d", offset, byteCount)
+                        .isTrue();
+                assertThat(path).hasBinaryContent(original);
+            }
+
+            flipBit(path, 4);
+            flipBit(path, stripeBytes + stripeBytes / 2);
+            assertThat(tail.repairFile()).isTrue();
+            assertThat(path).hasBinaryContent(original);
+
+            flipBit(path, 100);
+            flipBit(path, 100 + stripeBytes);
+            byte[] damaged = Files.readAllBytes(path);
+            assertThat(tail.repairFile()).isFalse();
+            assertThat(path).hasBinaryContent(damaged);
+            assertThatThrownBy(() -> scanRows(files, new ArrayList<>())).isInstanceOf(DamagedStoreException.class);
         }
     }
 
@@ -336,8 +385,7 @@ class RowFilesFaultTest {
     void sortsALogOneWindowAtATime(int windowKeyCount) throws IOException {
         RowModel model = new RowModel(7, "cp", 200);
         ModelCatalog catalog = new ModelCatalog();
-        try (RowFiles files = new RowFiles(
-                new ModelDirectory(root, 7), catalog, null, new RowLayout("", "cp", "", 1 << 30), DIRECT)) {
+        try (RowFiles files = new RowFiles(new ModelDirectory(root, 7), catalog, null, UNSEALED_LAYOUT, DIRECT)) {
             for (int count = 0; count < WRITE_COUNT; count++) {
                 writeNext(files, catalog, model);
             }

@@ -100,13 +100,33 @@ class StoreFaultIT extends AbstractClusterTest {
         }
         Load load = startLoad();
 
-        for (String node : List.of("node-0-2", "node-0-3", "node-0-4")) {
+        for (String node : suffixByNode.keySet()) {
             awaitCondition("store_repaired", node);
         }
-        // A start reads the logs, so this state cannot be opened.
-        awaitCondition("store_set_aside", FIRST_STANDBY);
         scenario.awaitRole(0, FIRST_STANDBY, "standby");
         load.stop();
+        assertPromisesKept();
+    }
+
+    @Test
+    void recoversFromAFlippedBitInALogOfEveryNode() throws IOException {
+        startCluster(createOptions());
+        payNewPayroll();
+        scenario.awaitReplication(0);
+        long epoch = getEpoch();
+        String[] nodes = {FIRST_PRIMARY, FIRST_STANDBY, "node-0-2", "node-0-3", "node-0-4"};
+
+        cluster.kill(nodes);
+        for (String node : nodes) {
+            flipBit(findLargestFile(node, ".rows"), 100);
+        }
+        cluster.start(nodes);
+
+        for (String node : nodes) {
+            awaitCondition("store_repaired", node);
+        }
+        scenario.awaitSignedOffLedger(0, epoch);
+        payNewPayroll();
         assertPromisesKept();
     }
 
