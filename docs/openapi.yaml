@@ -66,6 +66,7 @@ paths:
         - $ref: '#/components/parameters/PayRunFilter'
         - $ref: '#/components/parameters/OwedFilter'
         - $ref: '#/components/parameters/ConflictFilter'
+        - $ref: '#/components/parameters/OverdueFilter'
         - {name: rejected, in: query, description: Only pending payouts with a `rejection`., schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/ShardFilter'
         - name: after_position
@@ -95,6 +96,7 @@ paths:
       tags: [operations]
       summary: Export payouts across shards
       parameters:
+        - $ref: '#/components/parameters/OverdueFilter'
         - $ref: '#/components/parameters/StateFilter'
         - $ref: '#/components/parameters/CreatedSince'
         - $ref: '#/components/parameters/CreatedBefore'
@@ -235,7 +237,7 @@ paths:
     post:
       operationId: resolvePayout
       tags: [operations]
-      summary: Close an uncertain or unresolved payout
+      summary: Close an uncertain, overdue or unresolved payout
       description: >-
         To pay a cancelled payout, submit a new key that names it in `replaces`. While a ledger of its shard has `awaits_resume`,
         an unsent payout can be resolved too, also with an `expected_version` from the lost records.
@@ -1659,6 +1661,7 @@ components:
     PayFileId: {name: pay_file_id, in: path, required: true, schema: {type: string}}
     PayRunFilter: {name: pay_run_id, in: query, schema: {$ref: '#/components/schemas/PayRunId'}}
     OwedFilter: {name: owed, in: query, description: Only payouts with `owed`., schema: {type: boolean, default: false}}
+    OverdueFilter: {name: overdue, in: query, description: Only submitted payouts with `overdue`., schema: {type: boolean, default: false}}
     ConflictFilter:
       {name: conflict, in: query, description: Only payouts with `conflict`., schema: {type: boolean, default: false}}
     CreatedSince:
@@ -1706,10 +1709,11 @@ components:
     PayoutState:
       description: >-
         `pending`: no send is known. `uncertain`: it may have reached the bank, and is never sent again on a guess.
+        `submitted`: the bank has accepted it, and its result is open. It cannot be cancelled or replaced.
         `cancelled`: stopped before it was sent, or closed by an operator. `declined`: refused or returned by the bank.
         A receipt overrides the state that an operator recorded.
       type: string
-      enum: [pending, uncertain, paid, declined, cancelled]
+      enum: [pending, uncertain, submitted, paid, declined, cancelled]
     GapStatus:
       description: >-
         `recovered`: the original request was found. `reconstructed`: it was rebuilt from the bank's receipt.
@@ -1863,14 +1867,14 @@ components:
             bank_confirmation: {type: string}
             state: {$ref: '#/components/schemas/FinalState'}
         owed:
-          description: It is pending or uncertain, or has failed and is neither replaced, cancelled on request nor written off.
+          description: It is pending, uncertain or submitted, or has failed and is neither replaced, cancelled on request nor written off.
           type: boolean
         wage_status:
           description: >-
             What the payout says about its wage. A new payout may pay the wage only if this is `failed` or `cancelled`. See
             "A wage's status" in pay-runs.md.
           type: string
-          enum: [pending, uncertain, paid, paid_earlier, replaced, failed, disputed, cancelled, cancelled_disputed, written_off]
+          enum: [pending, uncertain, submitted, paid, paid_earlier, replaced, failed, disputed, cancelled, cancelled_disputed, written_off]
         allowed_actions:
           description: >-
             The requests that apply to the payout, as of this read. They can change without a new `version`. `cancel` is refused
@@ -1884,6 +1888,19 @@ components:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         submitted_by: {type: string, description: The name of the credential that first submitted it.}
         decline_code: {type: string, description: The bank's code for a decline.}
+        overdue: {type: boolean, description: Present if it is submitted and has had no result for `settlement_timeout_ms`. An operator may then resolve it.}
+        trace_number: {type: string, description: "The payment network's number, if the bank has stated it. It is not unique."}
+        settlement_date: {type: string, description: 'As the bank has stated it. While the payout is submitted, it is the expected date.', examples: ['2027-01-15']}
+        change_notices:
+          description: The worker's bank has accepted the payment, and asks for other details in later ones. The state does not change.
+          type: array
+          items:
+            type: object
+            required: [receipt_id, code, corrected_data]
+            properties:
+              receipt_id: {type: string}
+              code: {type: [string, 'null'], examples: [C01]}
+              corrected_data: {type: [string, 'null'], description: 'Masked like an account number, except for the codes C02 and C05.'}
         rejection:
           type: object
           description: Present if the bank has rejected a request with this payout, and has no receipt for it. A pending payout is sent again.
@@ -1929,6 +1946,7 @@ components:
             type: object
             required: [receipt_id, explanation, declined, reversed, amount_minor, currency]
             properties:
+              dishonor_code: {type: string, description: Present if the entry dishonors a return of the payout., examples: [R68]}
               receipt_id: {type: string}
               explanation: {type: string}
               declined: {type: boolean}
@@ -2109,7 +2127,7 @@ components:
         pay_run_id: {$ref: '#/components/schemas/PayRunId'}
         employer: {$ref: '#/components/schemas/EmployerId'}
         hold: {description: Null if no file of the run was ever held., oneOf: [{$ref: '#/components/schemas/Hold'}, {type: 'null'}]}
-        settled: {type: boolean, description: No payout is pending or uncertain.}
+        settled: {type: boolean, description: 'No payout is pending, uncertain or submitted.'}
         fully_paid:
           description: Every line is paid, itself or through a replacement in this run, and none has an open conflict.
           type: boolean
@@ -2434,6 +2452,7 @@ components:
         pending_count: {$ref: '#/components/schemas/OptionalCount', description: Without the held payouts.}
         held_count: {$ref: '#/components/schemas/OptionalCount'}
         uncertain_count: {$ref: '#/components/schemas/OptionalCount'}
+        overdue_count: {$ref: '#/components/schemas/OptionalCount'}
         unresolved_count: {$ref: '#/components/schemas/OptionalCount'}
         late_receipt_count: {$ref: '#/components/schemas/OptionalCount'}
         outbox_paused: {type: [boolean, 'null']}
@@ -2820,7 +2839,7 @@ components:
         kind: {type: string, enum: [unknown_key, never_sent, invalid, missing]}
         idempotency_key: {type: [string, 'null'], description: Null if it is unreadable.}
         receipt_id: {type: [string, 'null']}
-        result: {type: [string, 'null'], enum: [paid, declined, returned, null]}
+        result: {type: [string, 'null'], enum: [submitted, paid, declined, returned, null]}
         account_id: {type: [string, 'null']}
         amount_minor: {type: [integer, 'null']}
         currency: {type: [string, 'null']}

@@ -4,6 +4,7 @@ import static dev.payoutdb.simulation.runtime.Violation.verify;
 
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.simulation.audit.BankLogAudit;
 import dev.payoutdb.simulation.audit.FinalAudit;
 import dev.payoutdb.simulation.audit.ShardListing;
@@ -14,6 +15,7 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.external.SettlementBehavior;
 import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.faults.BankIncidents;
 import dev.payoutdb.simulation.faults.DifferingFiles;
@@ -49,6 +51,7 @@ public final class Simulation {
     private static final long MAX_FAULT_PHASE_MS = 20_000;
     private static final long STEP_TIMEOUT_MS = 60_000;
     private static final long RETRY_INTERVAL_MS = 3_000;
+    private static final long MAX_SETTLEMENT_DELAY_MS = 15_000;
     private static final int RECENT_RECEIPT_COUNT = 20;
 
     private final Mode mode;
@@ -107,7 +110,12 @@ public final class Simulation {
     public record Outcome(
             long seed, @Nullable Violation violation, long simulatedMs, long eventCount, Map<String, Long> coverage) {}
 
-    private Simulation(World world, Mode mode) {
+    /** The bank of every fourth block of 20 seeds settles later, so that every mode meets it. */
+    private static boolean settlesLater(long seed) {
+        return Math.floorMod(seed, 80) >= 60;
+    }
+
+    private Simulation(World world, Mode mode, boolean settlesLater) {
         this.mode = mode;
         random = world.random().split();
         ClusterConfig config = ClusterConfig.drawRandom(random);
@@ -116,9 +124,21 @@ public final class Simulation {
         } else if (mode == Mode.FORCED_FAILOVER) {
             config.setOneRegionWitnesses();
         }
+        if (settlesLater) {
+            config.set(Setting.SETTLEMENT_TIMEOUT_MS, random.nextLong(1_000, MAX_SETTLEMENT_DELAY_MS));
+        }
         contents = WitnessContents.drawContents(random, config);
         cluster = new SimulatedCluster(world, config);
         contents.applyTo(cluster, config);
+        if (settlesLater) {
+            cluster.getBank()
+                    .settleLater(new SettlementBehavior(
+                            random.drawChance(0.3)
+                                    ? BankCapabilities.ReceiptList.CHANGING
+                                    : BankCapabilities.ReceiptList.APPEND_ONLY,
+                            MAX_SETTLEMENT_DELAY_MS,
+                            true));
+        }
         DifferingFiles.scheduleEdits(cluster, world.random().split());
         clients = new Clients(cluster);
         operator = new Operator(cluster);
@@ -140,7 +160,7 @@ public final class Simulation {
         World world = World.create(seed, traceLevel, traceOutput);
         Violation violation = null;
         try {
-            new Simulation(world, Mode.forSeed(seed)).run();
+            new Simulation(world, Mode.forSeed(seed), settlesLater(seed)).run();
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {

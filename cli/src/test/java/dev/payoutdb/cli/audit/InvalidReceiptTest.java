@@ -48,7 +48,7 @@ class InvalidReceiptTest {
                 Arguments.of(OTHER.replace("\"b\"", '"' + "b".repeat(70_000) + '"'), "", "idempotency_key"),
                 Arguments.of(OTHER.replace("\"w1\"", "null"), "b", "account_id"),
                 Arguments.of(OTHER.replace("USD", "ZZZ"), "b", "currency"),
-                Arguments.of(OTHER.replace("paid", "pending"), "b", "result"),
+                Arguments.of(OTHER.replace("paid", "on_hold"), "b", "result"),
                 Arguments.of(OTHER.replace("\"r2\"", "null"), "b", "receipt_id"),
                 Arguments.of(addName(OTHER, "O\"Neil"), "b", "receipt r2 is invalid: its JSON structure is broken"),
                 Arguments.of(addName(OTHER, "Neil\\"), "b", "JSON structure"),

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutReturn;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredReturn;
 import java.util.List;
 
@@ -31,6 +32,11 @@ final class BankTransitions {
                 applyConflict(base, conflict, reading);
             case PayoutEvent.Returned(PayoutReturn entry, boolean matchesPayout, PayoutEvent.Reading reading) ->
                 applyReturn(base, entry, matchesPayout, reading);
+            case PayoutEvent.ResultOverdue _ ->
+                base.bank() instanceof BankResult.Submitted(String receiptId, SettlementWait wait)
+                                && wait == SettlementWait.NOT_OVERDUE
+                        ? base.withBank(new BankResult.Submitted(receiptId, SettlementWait.OVERDUE))
+                        : base;
             case PayoutEvent.WithheldKeyExplained _ ->
                 retainConflicts(
                         base,
@@ -43,7 +49,7 @@ final class BankTransitions {
 
     private static PayoutLifecycle applyReceipt(PayoutLifecycle state, Receipt receipt, PayoutEvent.Reading reading) {
         String receiptId = receipt.getReceiptId();
-        if (!(state.bank() instanceof BankResult.None)) {
+        if (!state.bank().isAdvancedBy(receipt)) {
             return state.bank()
                     .explainConflict(receipt)
                     .map(explanation -> applyConflict(
@@ -56,7 +62,8 @@ final class BankTransitions {
         }
         PayoutLifecycle next = state.withBank(BankResult.from(receipt));
         boolean isPaid = !receipt.getDeclined();
-        boolean contradictsClosure = next.hasLateReceipt() && (isPaid || state.getState() == PayoutState.PAID);
+        boolean contradictsClosure =
+                next.hasLateReceipt() && (isPaid || state.decisions().isResolvedAs(PayoutState.PAID));
         Conflicts conflicts = state.conflicts();
         if (conflicts.receipts().isEmpty()) {
             return next.withAlarm(contradictsClosure ? Alarm.RECEIPT : Alarm.NONE);
@@ -248,7 +255,8 @@ final class BankTransitions {
             PayoutLifecycle state, PayoutReturn entry, PayoutEvent.Reading reading) {
         boolean isReturnable = switch (state.bank()) {
             case BankResult.None _ -> true;
-            case BankResult.Paid(String receiptId) -> receiptId.equals(entry.getReturnedReceiptId());
+            case BankResult.Submitted _, BankResult.Paid _ ->
+                state.bank().getReceiptId().equals(entry.getReturnedReceiptId());
             case BankResult.Declined _, BankResult.Returned _ -> false;
         };
         return isReturnable

@@ -27,6 +27,9 @@ public record Conflicts(
     /** The {@code invalid_result} of an invalid entry that says paid or declined. */
     public static final String ARRIVAL_RESULT = "arrival";
 
+    /** The {@code unknown_result} of the dishonor of a return. Only the worker's bank knows who has the money then. */
+    public static final String DISHONORED_RESULT = "dishonored";
+
     /** What an operator has yet to review. */
     public enum Alarm {
         NONE,

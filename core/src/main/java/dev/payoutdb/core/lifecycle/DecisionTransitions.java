@@ -5,6 +5,7 @@ import dev.payoutdb.core.lifecycle.Decisions.Cancellation;
 import dev.payoutdb.core.lifecycle.Decisions.WriteOff;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SettlementWait;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -29,6 +30,7 @@ final class DecisionTransitions {
 
     static boolean isResolvable(PayoutLifecycle state, PayoutState result, boolean mayCloseUnsent) {
         return state.getState() == PayoutState.UNCERTAIN
+                || state.isOverdue()
                 || (mayCloseUnsent && (state.isQueued() || state.isCancelledUnsent()))
                 || (result == PayoutState.CANCELLED && state.isDeclinedWithoutReceipt());
     }
@@ -36,7 +38,7 @@ final class DecisionTransitions {
     static Optional<String> findResolutionRefusal(PayoutLifecycle state, PayoutState result, boolean mayCloseUnsent) {
         if (!isResolvable(state, result, mayCloseUnsent)) {
             return Optional.of(
-                    "Only an uncertain payout, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
+                    "Only an uncertain payout, a submitted one whose result is overdue, or an unresolved one that is proven unsent, can be resolved. This one has state=%s."
                             .formatted(state.getState().name().toLowerCase(Locale.ROOT)));
         }
         // The conflict of a withheld key stays after the cancellation, so the payout is neither owed nor replaceable.
@@ -60,8 +62,11 @@ final class DecisionTransitions {
             // A lost batch had sent the payout, so a cancellation did not stop it.
             case Cancellation.None _, Cancellation.ByKey _, Cancellation.Indirect _ -> Cancellation.None.INSTANCE;
         };
-        return state.withSend(
-                        state.isCancelledUnsent()
+        PayoutLifecycle closed = state.bank() instanceof BankResult.Submitted submitted
+                ? state.withBank(new BankResult.Submitted(submitted.receiptId(), SettlementWait.RESOLVED))
+                : state;
+        return closed.withSend(
+                        state.send() instanceof SendStatus.Stopped
                                 ? SendStatus.Withheld.INSTANCE
                                 : state.send().leaveOutbox())
                 .withDecisions(decisions.withResolution(resolution).withCancellation(cancellation))
@@ -131,7 +136,7 @@ final class DecisionTransitions {
             case PENDING -> state.isQueued() ? SendTransitions.stop(marked, operator) : state;
             // A withheld key can be uncertain beside its rebuilt replacement.
             case UNCERTAIN -> state.chain().replacedBy().isEmpty() ? state : marked;
-            case PAID, PAID_EARLIER, WRITTEN_OFF -> state;
+            case SUBMITTED, PAID, PAID_EARLIER, WRITTEN_OFF -> state;
         };
     }
 }

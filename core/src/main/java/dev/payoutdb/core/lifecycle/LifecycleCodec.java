@@ -6,6 +6,7 @@ import dev.payoutdb.core.lifecycle.Decisions.Cancellation;
 import dev.payoutdb.core.lifecycle.Decisions.WriteOff;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.List;
@@ -36,10 +37,14 @@ public final class LifecycleCodec {
     }
 
     private static BankResult decodeBankResult(StoredPayoutOrBuilder row) {
+        if (row.getSettlementWait() != SettlementWait.NOT_OVERDUE) {
+            return new BankResult.Submitted(row.getReceiptId(), row.getSettlementWait());
+        }
         if (row.hasResolvedBy() && row.getReceiptId().isEmpty()) {
             return BankResult.None.INSTANCE;
         }
         return switch (row.getState()) {
+            case SUBMITTED -> new BankResult.Submitted(row.getReceiptId(), SettlementWait.NOT_OVERDUE);
             case PAID -> new BankResult.Paid(row.getReceiptId());
             case DECLINED ->
                 row.hasBankReturn()
@@ -110,7 +115,12 @@ public final class LifecycleCodec {
 
     /** Returns whether {@code state}, {@code batch_position} and {@code receipt_id} are the only fields that {@code lifecycle} sets. */
     public static boolean needsOnlyCommonFields(PayoutLifecycle lifecycle) {
-        return (lifecycle.bank() instanceof BankResult.None || lifecycle.bank() instanceof BankResult.Paid)
+        boolean isResultCommon = switch (lifecycle.bank()) {
+            case BankResult.None _, BankResult.Paid _ -> true;
+            case BankResult.Submitted _ -> !lifecycle.isOverdue();
+            case BankResult.Declined _, BankResult.Returned _ -> false;
+        };
+        return isResultCommon
                 && lifecycle.decisions().equals(Decisions.NONE)
                 && lifecycle.conflicts().equals(Conflicts.NONE)
                 && lifecycle.chain().equals(ChainLink.NONE)
@@ -139,9 +149,13 @@ public final class LifecycleCodec {
     }
 
     private static void encodeBankResult(BankResult bank, StoredPayout.Builder row) {
-        row.setReceiptId(bank.getReceiptId()).clearDeclineCode().clearBankReturn();
+        row.setReceiptId(bank.getReceiptId())
+                .clearDeclineCode()
+                .clearBankReturn()
+                .clearSettlementWait();
         switch (bank) {
             case BankResult.None _, BankResult.Paid _ -> {}
+            case BankResult.Submitted submitted -> row.setSettlementWait(submitted.settlementWait());
             case BankResult.Declined declined -> row.setDeclineCode(declined.code());
             case BankResult.Returned returned -> row.setBankReturn(returned.entry());
         }

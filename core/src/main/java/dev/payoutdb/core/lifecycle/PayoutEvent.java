@@ -46,7 +46,7 @@ public sealed interface PayoutEvent {
      */
     record Reading(long timestampMs, boolean isPayoutOfEarlierRules, boolean isVersionOfEarlierRules) {}
 
-    /** The bank has paid or declined exactly this payment. */
+    /** The bank has accepted, paid or declined exactly this payment. */
     record Arrived(Receipt receipt, Reading reading) implements BankEvent {}
 
     /** The bank has an entry with this key that is unreadable, or is for other content. */
@@ -54,6 +54,9 @@ public sealed interface PayoutEvent {
 
     /** The bank says that money came back. {@code matchesPayout} holds if the entry echoes the whole payment, or has no echo. */
     record Returned(PayoutReturn entry, boolean matchesPayout, Reading reading) implements BankEvent {}
+
+    /** The bank has accepted the payout, and has shown no result in time. */
+    record ResultOverdue() implements BankEvent {}
 
     /** The receipt for which its key was withheld has turned out to be that of a replacement. */
     record WithheldKeyExplained() implements BankEvent {}

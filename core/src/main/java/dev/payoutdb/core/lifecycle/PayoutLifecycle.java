@@ -5,6 +5,7 @@ import dev.payoutdb.core.lifecycle.Decisions.Cancellation;
 import dev.payoutdb.core.lifecycle.Decisions.WriteOff;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.Optional;
 
@@ -75,6 +76,7 @@ public record PayoutLifecycle(
     /** Returns the bank's result, or else the operator's resolution, or else the send status. */
     public PayoutState getState() {
         return switch (bank) {
+            case BankResult.Submitted _ -> isResolvedWithoutResult() ? getStateWithoutReceipt() : PayoutState.SUBMITTED;
             case BankResult.Paid _ -> PayoutState.PAID;
             case BankResult.Declined _, BankResult.Returned _ -> PayoutState.DECLINED;
             case BankResult.None _ -> getStateWithoutReceipt();
@@ -97,6 +99,7 @@ public record PayoutLifecycle(
         return switch (getState()) {
             case PENDING -> WageStatus.PENDING;
             case UNCERTAIN -> WageStatus.UNCERTAIN;
+            case SUBMITTED -> WageStatus.SUBMITTED;
             case PAID -> WageStatus.PAID;
             case DECLINED, CANCELLED -> classifyFailure();
             case PAYOUT_STATE_UNSPECIFIED, UNRECOGNIZED ->
@@ -141,7 +144,7 @@ public record PayoutLifecycle(
             case FAILED, DISPUTED, CANCELLED -> true;
             // The cancellation of a withheld key needs no write-off, because its chain goes on elsewhere.
             case CANCELLED_DISPUTED -> decisions.endsDebt();
-            case PENDING, UNCERTAIN, PAID, PAID_EARLIER, REPLACED, WRITTEN_OFF -> false;
+            case PENDING, UNCERTAIN, SUBMITTED, PAID, PAID_EARLIER, REPLACED, WRITTEN_OFF -> false;
         };
     }
 
@@ -156,9 +159,26 @@ public record PayoutLifecycle(
         return !apply(event).equals(this);
     }
 
-    /** Returns whether the payout is paid, or a conflicting receipt may have moved money under its key. */
+    /** Returns whether the payout is submitted or paid, or a conflicting receipt may have moved money under its key. */
     public boolean mayBePaid() {
-        return getState() == PayoutState.PAID || conflicts.findPaying().isPresent();
+        return isSubmittedOrPaid(getState()) || conflicts.findPaying().isPresent();
+    }
+
+    /** Returns whether a payout in {@code state} gives the worker the money, unless the bank reports a failure. */
+    public static boolean isSubmittedOrPaid(PayoutState state) {
+        return state == PayoutState.SUBMITTED || state == PayoutState.PAID;
+    }
+
+    /** Returns whether the payout is submitted, and its result is overdue. */
+    public boolean isOverdue() {
+        return bank instanceof BankResult.Submitted submitted && submitted.settlementWait() == SettlementWait.OVERDUE;
+    }
+
+    /** Returns whether an operator's record stands in for the bank's result. A later acceptance overrides that record. */
+    private boolean isResolvedWithoutResult() {
+        return bank instanceof BankResult.Submitted submitted
+                ? submitted.settlementWait() == SettlementWait.RESOLVED
+                : bank instanceof BankResult.None && decisions.resolution() != null;
     }
 
     private boolean mayWageBePaid() {
@@ -186,7 +206,7 @@ public record PayoutLifecycle(
 
     /** Returns whether only an operator's record says that the payout is declined. */
     public boolean isDeclinedWithoutReceipt() {
-        return bank instanceof BankResult.None && decisions.isResolvedAs(PayoutState.DECLINED);
+        return isResolvedWithoutResult() && decisions.isResolvedAs(PayoutState.DECLINED);
     }
 
     /** Returns whether the payout had been closed with another result than that of its receipt. */
@@ -196,6 +216,7 @@ public record PayoutLifecycle(
         }
         return switch (bank) {
             case BankResult.None _ -> false;
+            case BankResult.Submitted _ -> !isResolvedWithoutResult() && getStateWithoutReceipt() != PayoutState.PAID;
             case BankResult.Paid _, BankResult.Returned _ -> getStateWithoutReceipt() != PayoutState.PAID;
             case BankResult.Declined _ -> getStateWithoutReceipt() != PayoutState.DECLINED;
         };

@@ -39,7 +39,7 @@ public final class WageRefusals {
         return Optional.ofNullable(
                 switch (state.getWageStatus()) {
                     case FAILED, CANCELLED -> null;
-                    case PENDING, UNCERTAIN, PAID ->
+                    case PENDING, UNCERTAIN, SUBMITTED, PAID ->
                         "Only a cancelled, declined or returned payout can be replaced. This one has state=%s."
                                 .formatted(state.getState().name().toLowerCase(Locale.ROOT));
                     case PAID_EARLIER -> "The payout replaces one that the bank has paid, so it needs no replacement.";
@@ -53,7 +53,7 @@ public final class WageRefusals {
 
     private static String describeDispute(StoredPayoutOrBuilder original, PayoutLifecycle state) {
         if (state.chain().earlierPayment() == EarlierPayment.DISPUTED) {
-            return "The bank may have paid a payout that this one replaces: see conflicting_receipts of %s and its predecessors. If the bank confirms that they moved no money, settle that conflict with receipts_reversed first."
+            return "The bank may have paid a payout that this one replaces: see state and conflicting_receipts of %s and its predecessors. Wait for the result of a submitted one. If the bank confirms that conflicting receipts moved no money, settle that conflict with receipts_reversed first."
                     .formatted(original.getEvidence().getReplaces());
         }
         return state.isDeclinedWithoutReceipt()

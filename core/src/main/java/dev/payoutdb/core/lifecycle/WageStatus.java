@@ -4,6 +4,7 @@ package dev.payoutdb.core.lifecycle;
 public enum WageStatus {
     PENDING,
     UNCERTAIN,
+    SUBMITTED,
     PAID,
     /** A payout that this one replaces has paid the wage. */
     PAID_EARLIER,
@@ -24,14 +25,22 @@ public enum WageStatus {
     public boolean isPayable() {
         return switch (this) {
             case FAILED, CANCELLED -> true;
-            case PENDING, UNCERTAIN, PAID, PAID_EARLIER, REPLACED, DISPUTED, CANCELLED_DISPUTED, WRITTEN_OFF -> false;
+            case PENDING,
+                    UNCERTAIN,
+                    SUBMITTED,
+                    PAID,
+                    PAID_EARLIER,
+                    REPLACED,
+                    DISPUTED,
+                    CANCELLED_DISPUTED,
+                    WRITTEN_OFF -> false;
         };
     }
 
     /** Returns whether the worker still waits for this payout, or for a replacement that does not exist yet. */
     public boolean isOwed() {
         return switch (this) {
-            case PENDING, UNCERTAIN, FAILED, DISPUTED -> true;
+            case PENDING, UNCERTAIN, SUBMITTED, FAILED, DISPUTED -> true;
             case PAID, PAID_EARLIER, REPLACED, CANCELLED, CANCELLED_DISPUTED, WRITTEN_OFF -> false;
         };
     }
@@ -40,7 +49,15 @@ public enum WageStatus {
     public boolean needsReplacement() {
         return switch (this) {
             case FAILED, DISPUTED -> true;
-            case PENDING, UNCERTAIN, PAID, PAID_EARLIER, REPLACED, CANCELLED, CANCELLED_DISPUTED, WRITTEN_OFF -> false;
+            case PENDING,
+                    UNCERTAIN,
+                    SUBMITTED,
+                    PAID,
+                    PAID_EARLIER,
+                    REPLACED,
+                    CANCELLED,
+                    CANCELLED_DISPUTED,
+                    WRITTEN_OFF -> false;
         };
     }
 
@@ -48,7 +65,7 @@ public enum WageStatus {
     public boolean isWithdrawn() {
         return switch (this) {
             case CANCELLED, CANCELLED_DISPUTED, WRITTEN_OFF -> true;
-            case PENDING, UNCERTAIN, PAID, PAID_EARLIER, REPLACED, FAILED, DISPUTED -> false;
+            case PENDING, UNCERTAIN, SUBMITTED, PAID, PAID_EARLIER, REPLACED, FAILED, DISPUTED -> false;
         };
     }
 }

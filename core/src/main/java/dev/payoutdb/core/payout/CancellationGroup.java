@@ -11,7 +11,7 @@ public enum CancellationGroup {
     /** It was cancelled by its key, for a reason that only an operator can judge. */
     CANCELLED_EARLIER,
     UNDECIDED,
-    /** The bank has answered it, or it is written off. */
+    /** The bank has accepted or answered it, or it is written off. */
     TOO_LATE,
     /** Another payout of its chain decides. */
     SUPERSEDED;
@@ -29,7 +29,7 @@ public enum CancellationGroup {
         return switch (payout.getWageStatus()) {
             case PENDING, UNCERTAIN -> UNDECIDED;
             case FAILED, DISPUTED -> payout.getState() == PayoutState.DECLINED ? TOO_LATE : UNDECIDED;
-            case PAID, CANCELLED_DISPUTED, WRITTEN_OFF -> TOO_LATE;
+            case SUBMITTED, PAID, CANCELLED_DISPUTED, WRITTEN_OFF -> TOO_LATE;
             case PAID_EARLIER, REPLACED -> SUPERSEDED;
             case CANCELLED -> payout.isStoppedByPayRun() ? STOPPED : CANCELLED_EARLIER;
         };

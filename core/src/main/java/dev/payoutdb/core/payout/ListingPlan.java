@@ -3,6 +3,7 @@ package dev.payoutdb.core.payout;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredLedger;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
@@ -19,6 +20,7 @@ public record ListingPlan(List<Index> indexes) {
         POSITIONS,
         PENDING,
         AWAITING_RECEIPT,
+        SUBMITTED,
         FAILED,
         CONFLICTS,
         CANCELLED,
@@ -35,13 +37,16 @@ public record ListingPlan(List<Index> indexes) {
         if (filter.getConflict()) {
             return new ListingPlan(List.of(Index.CONFLICTS));
         }
+        if (filter.getOverdue()) {
+            return new ListingPlan(List.of(Index.SUBMITTED));
+        }
         Index stateIndex = filter.getRejected() ? Index.PENDING : selectIndex(filter.getState());
         if (!filter.getOwed() || !stateIndex.hasSettledPayouts()) {
             return new ListingPlan(List.of(stateIndex));
         }
         return new ListingPlan(
                 filter.getState() == PayoutState.PAYOUT_STATE_UNSPECIFIED
-                        ? List.of(Index.PENDING, Index.AWAITING_RECEIPT, Index.FAILED)
+                        ? List.of(Index.PENDING, Index.AWAITING_RECEIPT, Index.SUBMITTED, Index.FAILED)
                         : List.of(Index.FAILED));
     }
 
@@ -81,6 +86,7 @@ public record ListingPlan(List<Index> indexes) {
                 && payout.getCreatedAtMs() >= filter.getCreatedSinceMs()
                 && payout.getCreatedAtMs() < getCreatedBeforeMs(filter)
                 && (!filter.getOwed() || PayoutOutcomes.isOwed(payout))
+                && (!filter.getOverdue() || payout.getSettlementWait() == SettlementWait.OVERDUE)
                 && (!filter.getRejected() || Rejections.isRejected(payout))
                 && (!filter.getConflict() || payout.getConflictOpen());
     }
@@ -111,6 +117,7 @@ public record ListingPlan(List<Index> indexes) {
         return switch (state) {
             case PENDING -> Index.PENDING;
             case UNCERTAIN -> Index.AWAITING_RECEIPT;
+            case SUBMITTED -> Index.SUBMITTED;
             case CANCELLED -> Index.CANCELLED;
             case DECLINED -> Index.DECLINED;
             default -> Index.POSITIONS;

@@ -95,7 +95,15 @@ public final class PaymentHash {
                             .isPresent()
                     && agreesWithEvidence(evidence, receipt);
         }
-        return expected.equals(getOrCompute(receipt.getPaymentHash(), receipt.getBody()));
+        return expected.equals(getOrCompute(receipt.getPaymentHash(), receipt.getBody()))
+                || (receipt.hasMaskedEcho() && matchesMaskedReceipt(evidence, body, receipt));
+    }
+
+    /** A payout that has lost its body has no bank numbers to compare with the visible characters. */
+    private static boolean matchesMaskedReceipt(PayoutEvidence evidence, ByteString body, Receipt receipt) {
+        return body.isEmpty()
+                ? agreesWithEvidence(evidence, receipt)
+                : MaskedNumbers.matchesEcho(Protos.parse(PayoutRequest.parser(), body), receipt.getMaskedEcho());
     }
 
     /**

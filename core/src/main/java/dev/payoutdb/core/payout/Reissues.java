@@ -31,6 +31,10 @@ public final class Reissues {
             return Optional.of(
                     "The payout is unresolved, so its destination is unknown. Submit its original request again first.");
         }
+        if (MaskedNumbers.isMasked(original.getBody())) {
+            return Optional.of(
+                    "The payout was rebuilt from a receipt that masks its bank numbers. Pay it under a new key, with this key in replaces.");
+        }
         return original.getReplacedBy().equals(deriveKey(original.getEvidence().getIdempotencyKey()))
                 ? Optional.empty()
                 : WageRefusals.findRefusalForWithheldKey(original);

@@ -119,6 +119,8 @@ public enum Setting {
     MIN_BANK_OUTAGE_MS(5_000, 1_000, 3_600_000),
     /** How often the new part of the provider's receipt log is read. */
     RECEIPT_LOG_INTERVAL_MS(10_000, 100, 3_600_000),
+    /** A submitted payout without a result after this time is overdue. The default covers two banking days and a long weekend. */
+    SETTLEMENT_TIMEOUT_MS(6L * 86_400_000, 1_000, 366L * 86_400_000),
     /** How long each receipt is looked up again, to find one that the provider has changed or deleted. 0 turns that off. */
     RETURN_PERIOD_MS(14L * 86_400_000, 0, 366L * 86_400_000),
     /**

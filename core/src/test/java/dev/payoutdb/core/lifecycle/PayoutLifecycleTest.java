@@ -50,6 +50,22 @@ class PayoutLifecycleTest {
         return new Entry(new PayoutEvent.Arrived(receipt, READING), isDeclined ? 0 : AMOUNT);
     }
 
+    /** The money counts from the acceptance on, so {@link #createResult} adds none. */
+    private static Entry createAcceptance(String receiptId) {
+        return new Entry(
+                new PayoutEvent.Arrived(
+                        Receipt.newBuilder()
+                                .setReceiptId(receiptId)
+                                .setSubmitted(true)
+                                .build(),
+                        READING),
+                AMOUNT);
+    }
+
+    private static Entry createResult(String receiptId, boolean isDeclined) {
+        return new Entry(createArrival(receiptId, isDeclined).event(), isDeclined ? -AMOUNT : 0);
+    }
+
     /** A negative {@code amount} goes back to the employer. */
     private static Entry createReturn(String receiptId, String returnedId, int amount) {
         PayoutReturn entry = PayoutReturn.newBuilder()
@@ -81,7 +97,21 @@ class PayoutLifecycleTest {
         Entry bareReturn = createReturnWithoutEcho("r", "p", -AMOUNT);
         Entry dishonor = createReturn("d", "r", AMOUNT);
         Entry bareDishonor = createReturnWithoutEcho("d", "r", AMOUNT);
+        Entry accepted = createAcceptance("p");
+        Entry settled = createResult("p", false);
+        Entry declinedLater = createResult("p", true);
         return List.of(
+                new BankLog("acceptance", true, List.of(accepted)),
+                new BankLog("settlement", true, List.of(accepted, settled)),
+                new BankLog("decline after the acceptance", true, List.of(accepted, declinedLater)),
+                new BankLog("return before the settlement", true, List.of(accepted, returned)),
+                new BankLog("return after the settlement", true, List.of(accepted, settled, returned)),
+                new BankLog("return without echo after the settlement", true, List.of(accepted, settled, bareReturn)),
+                new BankLog("dishonor after the settlement", true, List.of(accepted, settled, returned, dishonor)),
+                new BankLog(
+                        "one of two acceptances declined",
+                        true,
+                        List.of(accepted, createAcceptance("p2"), declinedLater)),
                 new BankLog("payment", true, List.of(paid)),
                 new BankLog("decline", true, List.of(declined)),
                 new BankLog("return", true, List.of(paid, returned)),
@@ -191,6 +221,9 @@ class PayoutLifecycleTest {
                 new PayoutEvent.ProvenUnsent(2, null),
                 new PayoutEvent.Contradicted(),
                 createArrival("p", false).event(),
+                createAcceptance("p").event(),
+                createArrival("p", true).event(),
+                new PayoutEvent.ResultOverdue(),
                 createArrival("x", true).event(),
                 createReturn("r", "p", -AMOUNT).event(),
                 new PayoutEvent.Conflicted(
@@ -271,12 +304,20 @@ class PayoutLifecycleTest {
         }
         if (!(state.bank() instanceof BankResult.None)
                 && !next.bank().equals(state.bank())
+                && !(state.bank() instanceof BankResult.Submitted
+                        && next.bank().getReceiptId().equals(state.bank().getReceiptId()))
                 && !(state.bank() instanceof BankResult.Paid && next.bank() instanceof BankResult.Returned)) {
             return "The bank's result is not final";
         }
         if (state.decisions().writeOff() instanceof Decisions.WriteOff.ByOperator
                 && next.getWageStatus().isPayable()) {
             return "A written-off wage is payable";
+        }
+        if (state.getState() == PayoutState.SUBMITTED
+                && next.getState() != PayoutState.SUBMITTED
+                && !(event instanceof PayoutEvent.BankEvent)
+                && !(event instanceof PayoutEvent.Resolved && state.isOverdue())) {
+            return "A submitted payout is closed, although the bank's result is neither known nor overdue";
         }
         if (state.decisions().wasTooLate() && next.isStoppedByPayRun()) {
             return "A wage that was too late counts as stopped";

@@ -40,6 +40,7 @@ final class BankAnchors {
         candidates = receipts.reversed().stream()
                 .filter(receipt -> receipt.getInvalidReason().isEmpty()
                         && receipt.getReturnedReceiptId().isEmpty()
+                        && !receipt.hasChangeNotice()
                         && anchors.stream().noneMatch(anchor -> isAnchor(receipt, anchor)))
                 .limit(BankIdentities.MAX_ANCHORS)
                 .map(receipt -> AnchorReceipt.newBuilder()

@@ -332,6 +332,11 @@ final class BankProof {
         if (checkAccountId("").isPresent()) {
             return;
         }
+        Optional<String> defect = adapter.getCapabilities().findDefect();
+        if (defect.isPresent()) {
+            recordFailure(defect.get(), false);
+            return;
+        }
         Optional<AnchorReceipt> missing = streamIdentities()
                 .filter(identity -> identity.getAnchorsCount() > 0
                         && attempt.identities().contains(identity)

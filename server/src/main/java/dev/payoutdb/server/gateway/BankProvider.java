@@ -4,10 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.payout.InvalidPayoutException;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutValidator;
 import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.ChangeNotice;
+import dev.payoutdb.core.proto.PaymentTrace;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import java.util.List;
@@ -42,6 +46,11 @@ public interface BankProvider extends AutoCloseable {
      */
     default Optional<String> findBankAccountId() {
         return Optional.empty();
+    }
+
+    /** Returns what the bank offers. The gateway asks after each probe, and uses no bank that has a {@linkplain BankCapabilities#findDefect defect}. */
+    default BankCapabilities getCapabilities() {
+        return BankCapabilities.FULL;
     }
 
     /** Returns whether the bank is reachable and a submission could be written now, without a handshake. */
@@ -122,21 +131,70 @@ public interface BankProvider extends AutoCloseable {
     @Override
     default void close() {}
 
-    /** Builds a receipt whose body and hash come from {@code echoedRequest}, the payout that the bank says it got. */
+    /**
+     * Builds a receipt whose body and hash come from {@code echoedRequest}, the payout that the bank says it got. Asterisks stand for the
+     * characters of a bank number that the bank hides.
+     */
     static Receipt createReceipt(PayoutRequest echoedRequest, String receiptId, boolean declined) {
         String origin = echoedRequest.getOrigin();
         ByteString body = (origin.isEmpty()
                         ? echoedRequest
                         : echoedRequest.toBuilder().clearOrigin().build())
                 .toByteString();
-        return Receipt.newBuilder()
-                .setOrigin(origin)
+        Receipt.Builder receipt = Receipt.newBuilder();
+        if (MaskedNumbers.isMasked(echoedRequest.getDestination())) {
+            receipt.setMaskedEcho(MaskedNumbers.createEcho(echoedRequest));
+        }
+        return receipt.setOrigin(origin)
                 .setIdempotencyKey(echoedRequest.getIdempotencyKey())
                 .setReceiptId(receiptId)
                 .setDeclined(declined)
                 .setRequestHash(RequestHash.compute(body))
                 .setPaymentHash(PaymentHash.compute(echoedRequest))
                 .setBody(body)
+                .build();
+    }
+
+    /** Builds the receipt of a payout that the bank has accepted. Its later result must have the same {@code receiptId}. */
+    static Receipt createAcceptance(PayoutRequest echoedRequest, String receiptId) {
+        return createReceipt(echoedRequest, receiptId, false).toBuilder()
+                .setSubmitted(true)
+                .build();
+    }
+
+    /** Returns {@code receipt} with the network's trace number and the settlement date. Either is empty if it is unknown. */
+    static Receipt addTrace(Receipt receipt, String traceNumber, String settlementDate) {
+        return traceNumber.isEmpty() && settlementDate.isEmpty()
+                ? receipt
+                : receipt.toBuilder()
+                        .setTrace(PaymentTrace.newBuilder()
+                                .setTraceNumber(truncateDetail(traceNumber))
+                                .setSettlementDate(truncateDetail(settlementDate)))
+                        .build();
+    }
+
+    /** Builds a notification of change, which moves no money. {@code receiptId} is that of the notification itself. */
+    static Receipt createChangeNotice(String idempotencyKey, String receiptId, String code, String correctedData) {
+        checkArgument(!idempotencyKey.isEmpty(), "idempotencyKey must not be empty");
+        return Receipt.newBuilder()
+                .setIdempotencyKey(idempotencyKey)
+                .setReceiptId(receiptId)
+                .setChangeNotice(ChangeNotice.newBuilder()
+                        .setReceiptId(truncateDetail(receiptId))
+                        .setCode(truncateDetail(code))
+                        .setCorrectedData(truncateDetail(correctedData)))
+                .build();
+    }
+
+    private static String truncateDetail(String text) {
+        return Ascii.truncate(text, PayoutValidator.MAX_KEY_LENGTH, "...");
+    }
+
+    /** Builds the dishonor of a return: the bank has sent the returned money to the worker's bank again. It becomes a conflict. */
+    static Receipt createDishonor(String idempotencyKey, String receiptId, String code) {
+        return createInvalidReceipt(idempotencyKey, receiptId, false, "it dishonors a return").toBuilder()
+                .setUnknownResult(Conflicts.DISHONORED_RESULT)
+                .setCode(truncateDetail(code))
                 .build();
     }
 
@@ -169,6 +227,9 @@ public interface BankProvider extends AutoCloseable {
     /** Returns the result of a submission whose reply had {@code receipts}. An invalid one makes it unknown. */
     static SubmitResult createAnswer(List<Receipt> receipts) {
         for (Receipt receipt : receipts) {
+            if (receipt.hasChangeNotice()) {
+                return new SubmitResult.Unknown("The reply has a notification of change instead of a receipt");
+            }
             if (!receipt.getInvalidReason().isEmpty()) {
                 return new SubmitResult.Unknown("The reply has an invalid receipt: " + receipt.getInvalidReason());
             }
@@ -214,7 +275,7 @@ public interface BankProvider extends AutoCloseable {
 
     /** {@link Throttled}, {@link Rejected} and {@link NotWritten} cause the payouts to be sent again, so they need proof. */
     sealed interface SubmitResult {
-        /** The bank answered. Each receipt comes from {@link #createReceipt}. */
+        /** The bank answered. Each receipt comes from {@link #createReceipt} or {@link #createAcceptance}. */
         record Answered(List<Receipt> receipts) implements SubmitResult {}
 
         /** The bank refused the request without processing it (HTTP 429). {@code retryAfterMs} is 0 if it named none. */

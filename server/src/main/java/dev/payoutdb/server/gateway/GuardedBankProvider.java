@@ -11,6 +11,7 @@ import dev.payoutdb.core.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,6 +80,16 @@ final class GuardedBankProvider implements BankProvider {
         } catch (Throwable e) {
             logDefect(e);
             return OptionalLong.empty();
+        }
+    }
+
+    @Override
+    public BankCapabilities getCapabilities() {
+        try {
+            return requireNonNull(adapter.getCapabilities(), "getCapabilities() returned null");
+        } catch (Throwable e) {
+            logDefect(e);
+            return new BankCapabilities(BankCapabilities.ReceiptList.NONE, false, Set.of());
         }
     }
 

@@ -35,6 +35,11 @@ final class ProvenBankProvider implements BankProvider {
     }
 
     @Override
+    public BankCapabilities getCapabilities() {
+        return adapter.getCapabilities();
+    }
+
+    @Override
     public boolean echoesOrigins() {
         return adapter.echoesOrigins();
     }
@@ -57,22 +62,25 @@ final class ProvenBankProvider implements BankProvider {
     @Override
     public void submit(List<ByteString> bodies, long deadlineNanos, WriteGate gate, Consumer<SubmitResult> onResult) {
         proof.recordSubmission();
-        adapter.submit(bodies, deadlineNanos, gate, result -> onResult.accept(checkSubmission(result, bodies.size())));
+        adapter.submit(bodies, deadlineNanos, gate, result -> onResult.accept(checkSubmission(result, bodies)));
     }
 
-    private SubmitResult checkSubmission(SubmitResult result, int payoutCount) {
+    private SubmitResult checkSubmission(SubmitResult result, List<ByteString> bodies) {
         proof.recordSubmission();
         if (result instanceof SubmitResult.Answered(List<Receipt> receipts)) {
             Optional<String> mismatch = proof.checkAccountId();
             if (mismatch.isPresent()) {
                 return new SubmitResult.Unknown(mismatch.get());
             }
-            if (receipts.size() == payoutCount) {
+            if (receipts.size() == bodies.size()) {
                 proof.offerAnchors(receipts);
             } else {
                 proof.requireNewProof();
             }
-        } else if (result instanceof SubmitResult.Unknown
+            return new SubmitResult.Answered(
+                    MaskedAnswers.completeReceipts(getCapabilities().maskUnechoedNumbers(receipts), bodies));
+        }
+        if (result instanceof SubmitResult.Unknown
                 || (result instanceof SubmitResult.Rejected rejected && !rejected.mayConcernOnePayout())) {
             proof.requireNewProof();
         }
@@ -139,9 +147,15 @@ final class ProvenBankProvider implements BankProvider {
         if (result instanceof ReadResult.Failed && !result.equals(ReadResult.Failed.CURSOR_REJECTED)) {
             proof.requireNewProof();
         }
-        return result instanceof ReadResult.Page
-                ? proof.checkAccountId().<ReadResult>map(ReadResult.Failed::new).orElse(result)
-                : result;
+        if (!(result instanceof ReadResult.Page page)) {
+            return result;
+        }
+        BankCapabilities capabilities = getCapabilities();
+        return proof.checkAccountId()
+                .or(capabilities::findDefect)
+                .<ReadResult>map(ReadResult.Failed::new)
+                .orElseGet(() ->
+                        new ReadResult.Page(capabilities.maskUnechoedNumbers(page.receipts()), page.nextCursor()));
     }
 
     /** Delivers a page once its proof has passed, and anything else at once. */

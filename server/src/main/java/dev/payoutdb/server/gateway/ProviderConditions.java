@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.protocol.BankIdentities;
+import java.util.Optional;
 
 /** Tells operators why one gateway sends little or nothing to one provider. */
 final class ProviderConditions {
@@ -53,7 +54,15 @@ final class ProviderConditions {
                             .formatted(gatewayName, sender.getBreaker().getLastError()),
                     "Ask the bank about the error. Sending resumes by itself.");
         }
-        if (proof.isMismatch()) {
+        Optional<String> defect = provider.getCapabilities().findDefect();
+        if (defect.isPresent()) {
+            sink.add(
+                    "bank_unsupported",
+                    stopSeverity,
+                    SUBJECT,
+                    "%s sends nothing to %s. %s.".formatted(gatewayName, providerId, defect.get()),
+                    "Use an interface of the bank that has this evidence, and test it with payoutdb check-adapter. See 'What a bank must offer' in docs/bank-provider.md.");
+        } else if (proof.isMismatch()) {
             sink.add(
                     "bank_identity_mismatch",
                     stopSeverity,

@@ -35,7 +35,7 @@ final class ReceiptLogPage {
 
             int endOffset,
             int receiptIdHash,
-            boolean isInvalid,
+            boolean lacksAccount,
             int accountShard,
             int claimShard,
             int replacedClaimShard,
@@ -184,9 +184,9 @@ final class ReceiptLogPage {
         CodedOutputStream output = CodedOutputStream.newInstance(page);
         try {
             for (RoutedReceipt routed : receipts.subList(startIndex, receipts.size())) {
-                // The account of an invalid receipt is unknown, so it concerns every shard.
+                // The account of an invalid receipt or a notification of change is unknown, so it concerns every shard.
                 if (routed.accountShard() == shard
-                        || routed.isInvalid()
+                        || routed.lacksAccount()
                         || (includeClaimedKeys
                                 && (routed.claimShard() == shard || routed.replacedClaimShard() == shard))) {
                     if (acceptsFingerprints && routed.fingerprint() != null) {
@@ -233,7 +233,7 @@ final class ReceiptLogPage {
                 startOffset,
                 output.getTotalBytesWritten(),
                 receipt.getReceiptId().hashCode(),
-                !receipt.getInvalidReason().isEmpty(),
+                !receipt.getInvalidReason().isEmpty() || receipt.hasChangeNotice(),
                 shardMap.getAccountShard(request.getAccountId()),
                 claimShard,
                 request.getReplaces().isEmpty() ? claimShard : shardMap.getClaimShard(request.getReplaces()),

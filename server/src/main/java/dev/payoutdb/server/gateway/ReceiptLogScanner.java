@@ -339,6 +339,7 @@ final class ReceiptLogScanner {
     private static List<Receipt> markForeignReceipts(List<Receipt> receipts, String clusterId) {
         return receipts.stream()
                 .map(receipt -> receipt.getInvalidReason().isEmpty()
+                                && !receipt.hasChangeNotice()
                                 && OriginTag.excludesCluster(receipt.getOrigin(), clusterId)
                         ? receipt.toBuilder().setIsForeign(true).build()
                         : receipt)
@@ -403,7 +404,10 @@ final class ReceiptLogScanner {
     /** Answers with the cached pages that continue the scan, up to the page size. */
     private void servePages(WaitingRead waiting) {
         lastServedAtMs = environment.loop().monotonicMillis();
-        ReceiptPage.Builder reply = ReceiptPage.newBuilder().setEchoesOrigins(provider.echoesOrigins());
+        ReceiptPage.Builder reply = ReceiptPage.newBuilder()
+                .setEchoesOrigins(provider.echoesOrigins())
+                .setHasChangingEntries(
+                        provider.getCapabilities().receiptList() == BankCapabilities.ReceiptList.CHANGING);
         ByteArrayOutputStream receipts = new ByteArrayOutputStream();
         ScanFingerprints.Builder fingerprints = ScanFingerprints.newBuilder();
         long maxBytes = environment.getSetting(Setting.PAGE_BYTES);

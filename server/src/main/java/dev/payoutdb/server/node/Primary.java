@@ -550,6 +550,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .setLacksStandbyReport(followers.getReport(standby).equals(FollowerReport.getDefaultInstance()))
                 .setPendingCount(header.getPendingCount())
                 .setHeldCount(header.getHeldCount())
+                .setOverdueCount(header.getOverdueCount())
                 .setUncertainCount(header.getUncertainCount())
                 .setUnresolvedCount(header.getUnresolvedCount())
                 .setLateReceiptCount(header.getLateReceiptCount())

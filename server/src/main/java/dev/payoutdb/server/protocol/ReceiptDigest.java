@@ -33,18 +33,24 @@ public final class ReceiptDigest {
                 receipt.getReceiptId(),
                 receipt.getPaymentHash(),
                 receipt.getDeclined(),
+                receipt.getSubmitted(),
                 isValidArrival);
     }
 
     /** Adds the receipt that the bank must have for {@code evidence}. */
-    public void addPayout(PayoutEvidence evidence, String receiptId, boolean isDeclined) {
-        addFields(evidence.getIdempotencyKey(), receiptId, evidence.getPaymentHash(), isDeclined, true);
+    public void addPayout(PayoutEvidence evidence, String receiptId, boolean isDeclined, boolean isSubmitted) {
+        addFields(evidence.getIdempotencyKey(), receiptId, evidence.getPaymentHash(), isDeclined, isSubmitted, true);
     }
 
     private void addFields(
-            String key, String receiptId, ByteString paymentHash, boolean isDeclined, boolean isValidArrival) {
-        long fingerprint =
-                ReceiptFingerprint.hashPayment(ReceiptFingerprint.hashText(key), paymentHash, receiptId, isDeclined);
+            String key,
+            String receiptId,
+            ByteString paymentHash,
+            boolean isDeclined,
+            boolean isSubmitted,
+            boolean isValidArrival) {
+        long fingerprint = ReceiptFingerprint.hashPayment(
+                ReceiptFingerprint.hashText(key), paymentHash, receiptId, isDeclined, isSubmitted);
         value = ReceiptFingerprint.combineHashes(value, isValidArrival ? fingerprint : ~fingerprint);
     }
 

@@ -2,6 +2,7 @@ package dev.payoutdb.server.protocol;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.PaymentTrace;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -18,6 +19,7 @@ public record ReceiptFingerprint(long keyHash, long payment, long claim) {
         return receipt.getInvalidReason().isEmpty()
                 && receipt.getReturnedReceiptId().isEmpty()
                 && !receipt.getIsForeign()
+                && !receipt.hasMaskedEcho()
                 && !receipt.getPaymentHash().isEmpty()
                 && !echo.getAccountId().isEmpty()
                 && echo.getReplaces().isEmpty();
@@ -27,13 +29,29 @@ public record ReceiptFingerprint(long keyHash, long payment, long claim) {
         long keyHash = hashText(receipt.getIdempotencyKey());
         return new ReceiptFingerprint(
                 keyHash,
-                hashPayment(keyHash, receipt.getPaymentHash(), receipt.getReceiptId(), receipt.getDeclined()),
+                addTrace(
+                        hashPayment(
+                                keyHash,
+                                receipt.getPaymentHash(),
+                                receipt.getReceiptId(),
+                                receipt.getDeclined(),
+                                receipt.getSubmitted()),
+                        receipt.getTrace()),
                 hashClaim(keyHash, echo.getAccountId()));
     }
 
-    public static long hashPayment(long keyHash, ByteString paymentHash, String receiptId, boolean isDeclined) {
+    public static long hashPayment(
+            long keyHash, ByteString paymentHash, String receiptId, boolean isDeclined, boolean isSubmitted) {
         long contentHash = combineHashes(keyHash, hashBytes(paymentHash.toByteArray()));
-        return combineHashes(combineHashes(contentHash, hashText(receiptId)), isDeclined ? 1 : 0);
+        return combineHashes(
+                combineHashes(contentHash, hashText(receiptId)), (isDeclined ? 1 : 0) + (isSubmitted ? 2 : 0));
+    }
+
+    /** Returns the hash of a payment with {@code trace}, so that an entry with new details is read. */
+    public static long addTrace(long paymentHash, PaymentTrace trace) {
+        return trace.getTraceNumber().isEmpty() && trace.getSettlementDate().isEmpty()
+                ? paymentHash
+                : combineHashes(paymentHash, hashBytes(trace.toByteArray()));
     }
 
     public static long hashClaim(long keyHash, String accountId) {

@@ -46,7 +46,7 @@ public final class EncodedPayout {
 
     /** The results of {@link #getDetails} for ordinary rows, by their state and the two flags above. */
     private static final StoredPayout[] ORDINARY_DETAILS = IntStream.range(
-                    0, (PayoutState.CANCELLED_VALUE + 1) << STATE_SHIFT)
+                    0, (PayoutState.SUBMITTED_VALUE + 1) << STATE_SHIFT)
             .mapToObj(index -> StoredPayout.newBuilder()
                     .setStateValue(index >> STATE_SHIFT)
                     .setReceiptId((index & HAS_RECEIPT) == 0 ? "" : "present")

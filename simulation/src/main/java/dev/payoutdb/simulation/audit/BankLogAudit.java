@@ -61,6 +61,8 @@ public final class BankLogAudit {
                 deadlineMs,
                 "unlogged-receipt-unreported",
                 unloggedKey);
+        // Otherwise the changed result could be the first that the shard reads.
+        waitUntil(() -> hasResult(shard, changedKey), deadlineMs, "result-unread", changedKey);
         bank.changeEntries(
                 changedKey,
                 receipt ->
@@ -75,6 +77,14 @@ public final class BankLogAudit {
         if (!requireNonNull(bank.findReceipt(returnedKey)).getDeclined()) {
             verifyDeletedReturnIsReported(shard, returnedKey, deadlineMs);
         }
+    }
+
+    private boolean hasResult(int shard, String key) {
+        return streamRecords(shard)
+                .flatMap(record -> record.getOutcome().getReceiptsList().stream())
+                .anyMatch(receipt -> receipt.getIdempotencyKey().equals(key)
+                        && !receipt.getSubmitted()
+                        && !receipt.hasChangeNotice());
     }
 
     private void verifyDeletedReturnIsReported(int shard, String key, long deadlineMs) {

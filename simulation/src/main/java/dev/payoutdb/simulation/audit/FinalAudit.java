@@ -92,7 +92,9 @@ public final class FinalAudit {
     public List<ShardListing> verifyConvergence() {
         long deadlineMs = getNowMs() + CONVERGENCE_TIMEOUT_MS;
         cluster.runUntil(
-                "the bank has logged every held request", CONVERGENCE_TIMEOUT_MS, cluster.getBank()::isSettled);
+                "the bank has logged every held request and every result",
+                CONVERGENCE_TIMEOUT_MS,
+                () -> cluster.getBank().isSettled() && !cluster.getBank().hasScheduledEvents());
         List<ShardListing> listings = new ArrayList<>();
         for (int shard : cluster.getShards()) {
             listings.add(awaitShard(shard, deadlineMs));

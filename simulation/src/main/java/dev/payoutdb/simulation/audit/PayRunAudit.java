@@ -38,6 +38,9 @@ final class PayRunAudit {
 
     static void verifyAggregates(ShardState state, List<StoredPayout> payouts, Set<String> owedKeys) {
         verifyOwedTotals(state.getOwedTotals(), payouts, owedKeys);
+        verifyIndex(
+                state.scanSubmitted(0, Integer.MAX_VALUE),
+                payouts.stream().filter(payout -> payout.getState() == PayoutState.SUBMITTED));
         verifyIndex(state.scanConflicts(0, Integer.MAX_VALUE), payouts.stream().filter(StoredPayout::getConflictOpen));
         verifyIndex(
                 state.scanFailed(0, Integer.MAX_VALUE),
@@ -75,7 +78,9 @@ final class PayRunAudit {
     }
 
     private static boolean isOpen(StoredPayout payout) {
-        return payout.getState() == PayoutState.PENDING || payout.getState() == PayoutState.UNCERTAIN;
+        return payout.getState() == PayoutState.PENDING
+                || payout.getState() == PayoutState.SUBMITTED
+                || payout.getState() == PayoutState.UNCERTAIN;
     }
 
     private static boolean isOwed(

@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.BankDetails;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.Machine;
@@ -132,7 +134,12 @@ final class PayoutAudit {
         if (payout.getGapStatus() == GapStatus.UNRESOLVED) {
             verifyBodyIsLost(payout, logged, receipt);
         } else {
-            verify(SimulatedBank.hasOriginalOrEchoedBody(payout), "payout-without-body", "%s", payout);
+            verify(
+                    SimulatedBank.hasOriginalOrEchoedBody(payout)
+                            || (receipt != null && SimulatedBank.hasMaskedEcho(payout, receipt)),
+                    "payout-without-body",
+                    "%s",
+                    payout);
         }
         if (receipt == null) {
             verifyUnsentPayout(payout, logged);
@@ -158,14 +165,12 @@ final class PayoutAudit {
                     "%s",
                     payout);
         } else if (receipt.getRequestHash().equals(payout.getEvidence().getRequestHash())
+                || SimulatedBank.hasMaskedEcho(payout, receipt)
                 || (!receipt.getOrigin().isEmpty()
                         && receipt.getOrigin().equals(payout.getEvidence().getOrigin()))) {
+            verifyBankDetails(payout, receipt);
             verify(
-                    payout.getState()
-                                    == (receipt.getDeclined()
-                                                    || cluster.getBank().isReturned(key)
-                                            ? PayoutState.DECLINED
-                                            : PayoutState.PAID)
+                    payout.getState() == selectExpectedState(payout, receipt)
                             && payout.getReceiptId().equals(receipt.getReceiptId()),
                     "receipt-not-recorded",
                     "The bank has receipt=%s for %s",
@@ -180,6 +185,39 @@ final class PayoutAudit {
         } else {
             throw new Violation("other-payout-paid", payout.toString());
         }
+    }
+
+    private PayoutState selectExpectedState(StoredPayout payout, Receipt receipt) {
+        SimulatedBank bank = cluster.getBank();
+        if (!bank.hasResult(receipt.getIdempotencyKey()) && !bank.isReturned(receipt.getIdempotencyKey())) {
+            return payout.getSettlementWait() == SettlementWait.RESOLVED
+                    ? payout.getResolvedState()
+                    : PayoutState.SUBMITTED;
+        }
+        return receipt.getDeclined() || bank.isReturned(receipt.getIdempotencyKey())
+                ? PayoutState.DECLINED
+                : PayoutState.PAID;
+    }
+
+    private void verifyBankDetails(StoredPayout payout, Receipt receipt) {
+        SimulatedBank bank = cluster.getBank();
+        String key = receipt.getIdempotencyKey();
+        BankDetails details = payout.getBankDetails();
+        // A changing list is polled only until the payout has a result, which a return is too.
+        verify(
+                bank.isReceiptInvalid(key)
+                        || bank.isReturned(key)
+                        || !bank.hasResult(key)
+                        || details.getTrace().equals(receipt.getTrace()),
+                "trace-not-recorded",
+                "%s",
+                payout);
+        verify(
+                bank.isReceiptInvalid(key)
+                        || Set.copyOf(details.getChangeNoticesList()).equals(Set.copyOf(bank.listChangeNotices(key))),
+                "change-notice-not-recorded",
+                "%s",
+                payout);
     }
 
     private void verifyUnsentPayout(StoredPayout payout, PayoutModel logged) {

@@ -5,6 +5,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.ProviderSource;
 import dev.payoutdb.simulation.runtime.Violation;
@@ -72,6 +73,11 @@ final class SimulatedProviders implements ProviderSource {
         @Override
         public OptionalLong findReceiptLagBoundMs() {
             return connection.findReceiptLagBoundMs();
+        }
+
+        @Override
+        public BankCapabilities getCapabilities() {
+            return connection.getCapabilities();
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.simulation.runtime.SeededRandom;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
@@ -107,6 +108,11 @@ final class BankConnection implements BankProvider {
     }
 
     @Override
+    public BankCapabilities getCapabilities() {
+        return bank.getCapabilities();
+    }
+
+    @Override
     public boolean echoesOrigins() {
         return bank.statesOriginEcho();
     }
@@ -175,7 +181,7 @@ final class BankConnection implements BankProvider {
                     drawOneWayMs(),
                     onResult,
                     new SubmitResult.Answered(
-                            receipts.stream().map(bank::createEcho).toList()));
+                            receipts.stream().map(bank::createAnswer).toList()));
         }
     }
 

@@ -3,16 +3,25 @@ package dev.payoutdb.simulation.external;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.RequestHash;
+import dev.payoutdb.core.proto.ChangeNotice;
+import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.router.api.payouts.PayoutWriter;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.World;
@@ -35,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 /** The provider's receipt log. It knows no epochs and never deduplicates: a second arrival of a key is a violation. */
 public final class SimulatedBank {
     private static final String REWRITTEN_NAME_SUFFIX = " (VERIFIED)";
+
+    private static final double DISORDER_PROBABILITY = 0.15;
 
     private final World world;
     private final BankProvider.Limits limits;
@@ -82,6 +93,7 @@ public final class SimulatedBank {
     private OptionalLong statedLagBoundMs = OptionalLong.empty();
     private boolean rewritesNames;
     private int inFlightRequestCount;
+    private int scheduledEventCount;
     private boolean cursorsExpired;
     private boolean listsNewestFirst;
     private boolean usesOffsetCursors;
@@ -91,7 +103,31 @@ public final class SimulatedBank {
     private BankProvider.@Nullable ReadResult lookupOverride;
     private @Nullable HeldRefusal nextHeldRefusal;
 
-    private record Arrival(Receipt receipt, long visibleAtMs) {}
+    private @Nullable SettlementBehavior settlement;
+    private BankCapabilities capabilities = BankCapabilities.FULL;
+    private boolean masksAccountNumbers;
+    private boolean hidesUnsettledPayouts;
+
+    /** The payouts that have no result yet. */
+    private final Set<String> unsettledKeys = new HashSet<>();
+
+    /** The entries after each payout's first one, except its return. */
+    private final ListMultimap<String, Arrival> eventsByKey = ArrayListMultimap.create();
+
+    /** What an entry shows of its receipt, which always has the eventual result. */
+    private enum Stage {
+        RESULT,
+        ACCEPTANCE,
+        /** The acceptance, and the result once there is one. */
+        CURRENT
+    }
+
+    /** With {@code isEvent}, the entry is about an earlier arrival. */
+    private record Arrival(Receipt receipt, long visibleAtMs, Stage stage, boolean isEvent) {
+        Arrival(Receipt receipt, long visibleAtMs) {
+            this(receipt, visibleAtMs, Stage.RESULT, false);
+        }
+    }
 
     record HeldRefusal(BankProvider.SubmitResult reply, long holdMs) {}
 
@@ -105,6 +141,126 @@ public final class SimulatedBank {
     /** Returns the adapter for one incarnation of {@code gatewayName}. */
     public BankProvider connect(String gatewayName, SimulatedEventLoop loop) {
         return new BankConnection(world, this, gatewayName, loop);
+    }
+
+    /** Makes the bank accept each later payout, and give its result afterward. */
+    public void settleLater(SettlementBehavior behavior) {
+        settlement = behavior;
+        capabilities = new BankCapabilities(behavior.receiptList(), true, capabilities.echoedFields());
+    }
+
+    /** Changes what the adapter declares, and nothing that the bank does. */
+    public void declareCapabilities(BankCapabilities declared) {
+        capabilities = declared;
+    }
+
+    BankCapabilities getCapabilities() {
+        return capabilities;
+    }
+
+    /** Makes every receipt show only the end of its account number. */
+    public void maskAccountNumbers() {
+        masksAccountNumbers = true;
+    }
+
+    /** Makes lookups and the log omit a payout until it has its result. */
+    public void hideUnsettledPayouts() {
+        hidesUnsettledPayouts = true;
+    }
+
+    public boolean hasResult(String idempotencyKey) {
+        return arrivalsByKey.containsKey(idempotencyKey) && !unsettledKeys.contains(idempotencyKey);
+    }
+
+    /** Gives an accepted payout its result. */
+    public void settlePayout(String idempotencyKey) {
+        Arrival first = requireNonNull(arrivalsByKey.get(idempotencyKey));
+        if (unsettledKeys.remove(idempotencyKey) && first.stage() == Stage.ACCEPTANCE) {
+            appendEvent(first.receipt(), Stage.RESULT);
+        }
+    }
+
+    /** Appends {@code entry}, which is no arrival, to the log and to the lookups of its key. */
+    public void appendEvent(Receipt entry) {
+        appendEvent(entry, Stage.RESULT);
+    }
+
+    private void appendEvent(Receipt receipt, Stage stage) {
+        arrivals.add(new Arrival(
+                receipt,
+                Math.max(world.scheduler().getNowMs(), arrivals.getLast().visibleAtMs()),
+                stage,
+                true));
+        eventsByKey.put(receipt.getIdempotencyKey(), arrivals.getLast());
+    }
+
+    private Stage selectFirstStage() {
+        if (settlement == null) {
+            return Stage.RESULT;
+        }
+        if (settlement.receiptList() == BankCapabilities.ReceiptList.CHANGING) {
+            return Stage.CURRENT;
+        }
+        return settlement.isDisorderly() && world.random().drawChance(DISORDER_PROBABILITY)
+                ? Stage.RESULT
+                : Stage.ACCEPTANCE;
+    }
+
+    private void scheduleEvents(Arrival first, SettlementBehavior behavior) {
+        String key = first.receipt().getIdempotencyKey();
+        unsettledKeys.add(key);
+        if (behavior.maxDelayMs() == 0) {
+            return;
+        }
+        List<Runnable> events = Lists.newArrayList(() -> settlePayout(key));
+        if (behavior.isDisorderly() && first.stage() != Stage.CURRENT) {
+            if (first.stage() == Stage.RESULT || world.random().drawChance(DISORDER_PROBABILITY)) {
+                events.add(() -> appendEvent(first.receipt(), Stage.ACCEPTANCE));
+            }
+            if (world.random().drawChance(DISORDER_PROBABILITY)) {
+                events.add(() -> appendEvent(first.receipt(), Stage.RESULT));
+            }
+        }
+        if (behavior.isDisorderly() && world.random().drawChance(DISORDER_PROBABILITY)) {
+            events.add(() ->
+                    appendEvent(BankProvider.createChangeNotice(key, "r" + arrivals.size(), "C01", "5550109999")));
+        }
+        for (Runnable event : events) {
+            scheduledEventCount++;
+            world.scheduler().schedule(world.random().drawLogUniform(1, behavior.maxDelayMs()), () -> {
+                scheduledEventCount--;
+                world.trace().countPath("bank.later-event");
+                event.run();
+            });
+        }
+    }
+
+    /** Returns whether a result or another event is still to come by itself. */
+    public boolean hasScheduledEvents() {
+        return scheduledEventCount > 0;
+    }
+
+    /** Returns the notifications of change that the bank has logged for {@code idempotencyKey}. */
+    public List<ChangeNotice> listChangeNotices(String idempotencyKey) {
+        return eventsByKey.get(idempotencyKey).stream()
+                .map(Arrival::receipt)
+                .filter(Receipt::hasChangeNotice)
+                .map(Receipt::getChangeNotice)
+                .toList();
+    }
+
+    private static Receipt toAcceptance(Receipt receipt) {
+        return receipt.toBuilder()
+                .clearDeclined()
+                .clearCode()
+                .setSubmitted(true)
+                .setTrace(receipt.getTrace().toBuilder().clearSettlementDate())
+                .build();
+    }
+
+    /** Returns what the reply to a submission says about {@code receipt}. */
+    Receipt createAnswer(Receipt receipt) {
+        return createEcho(settlement == null ? receipt : toAcceptance(receipt));
     }
 
     /** Makes every lookup return {@code result}, or the true receipts again if it is null. */
@@ -232,6 +388,20 @@ public final class SimulatedBank {
         return RequestHash.compute(body).equals(payout.getEvidence().getRequestHash());
     }
 
+    public static PayoutRequest maskAccountNumber(PayoutRequest payout) {
+        Destination destination = payout.getDestination();
+        return MaskedNumbers.replaceNumbers(
+                payout, destination.getRoutingNumber(), PayoutWriter.maskAccountNumber(destination.getAccountNumber()));
+    }
+
+    /** Returns whether {@code payout} has lost its body, and has the bank's masked echo of {@code receipt} instead. */
+    public static boolean hasMaskedEcho(StoredPayout payout, Receipt receipt) {
+        return payout.getGapStatus() == GapStatus.RECONSTRUCTED
+                && payout.getBody()
+                        .equals(maskAccountNumber(Protos.parse(PayoutRequest.parser(), receipt.getBody()))
+                                .toByteString());
+    }
+
     private static PayoutRequest changeName(ByteString body, UnaryOperator<String> change) {
         PayoutRequest.Builder payout = Protos.parse(PayoutRequest.parser(), body).toBuilder();
         payout.getDestinationBuilder()
@@ -239,11 +409,14 @@ public final class SimulatedBank {
         return payout.build();
     }
 
-    Receipt createEcho(Receipt receipt) {
-        if (!rewritesNames) {
+    private Receipt createEcho(Receipt receipt) {
+        if ((!rewritesNames && !masksAccountNumbers) || receipt.getBody().isEmpty()) {
             return receipt;
         }
-        PayoutRequest echo = changeName(receipt.getBody(), name -> name + REWRITTEN_NAME_SUFFIX);
+        PayoutRequest echo = changeName(receipt.getBody(), name -> rewritesNames ? name + REWRITTEN_NAME_SUFFIX : name);
+        if (masksAccountNumbers) {
+            echo = maskAccountNumber(echo);
+        }
         return receipt.toBuilder()
                 .mergeFrom(BankProvider.createReceipt(echo, receipt.getReceiptId(), receipt.getDeclined()))
                 .build();
@@ -499,6 +672,7 @@ public final class SimulatedBank {
 
     public List<Receipt> getReceipts() {
         return arrivals.stream()
+                .filter(arrival -> !arrival.isEvent())
                 .map(Arrival::receipt)
                 .filter(receipt -> receipt.getReturnedReceiptId().isEmpty())
                 .toList();
@@ -578,8 +752,9 @@ public final class SimulatedBank {
         }
         List<Receipt> receipts = idempotencyKeys.stream()
                 .distinct()
-                .flatMap(key -> Stream.concat(
+                .flatMap(key -> Streams.concat(
                         Stream.ofNullable(arrivalsByKey.get(key)),
+                        eventsByKey.get(key).stream(),
                         Stream.ofNullable(lookupsOmitReturns ? null : returnsByKey.get(key))))
                 .filter(arrival -> isVisible(arrival) && !(omitsHidden && isHidden(arrival)))
                 .map(this::readReceipt)
@@ -619,9 +794,13 @@ public final class SimulatedBank {
     }
 
     private Receipt readReceipt(Arrival arrival) {
+        boolean showsAcceptance = arrival.stage() == Stage.ACCEPTANCE
+                || (arrival.stage() == Stage.CURRENT
+                        && unsettledKeys.contains(arrival.receipt().getIdempotencyKey()));
         Receipt receipt = entryChangesByKey
                 .getOrDefault(arrival.receipt().getIdempotencyKey(), UnaryOperator.identity())
                 .apply(arrival.receipt());
+        receipt = showsAcceptance ? toAcceptance(receipt) : receipt;
         return isReceiptInvalid(receipt.getIdempotencyKey())
                 ? BankProvider.createInvalidReceipt(
                                 isKeyUnreadable(receipt.getIdempotencyKey()) ? "" : receipt.getIdempotencyKey(),
@@ -646,13 +825,22 @@ public final class SimulatedBank {
         long visibleAtMs = Math.max(
                 world.scheduler().getNowMs() + faults.visibilityDelayMs(),
                 arrivals.isEmpty() ? 0 : arrivals.getLast().visibleAtMs());
+        Receipt receipt = BankProvider.createReceipt(payout, "r" + arrivals.size(), declined).toBuilder()
+                .setCode(declined ? "R17" : "")
+                .setOrigin(dropsOrigins ? "" : payout.getOrigin())
+                .build();
+        // Trace numbers recur.
         Arrival arrival = new Arrival(
-                BankProvider.createReceipt(payout, "r" + arrivals.size(), declined).toBuilder()
-                        .setCode(declined ? "R17" : "")
-                        .setOrigin(dropsOrigins ? "" : payout.getOrigin())
-                        .build(),
-                visibleAtMs);
+                settlement == null
+                        ? receipt
+                        : BankProvider.addTrace(receipt, "t" + arrivals.size() % 7, declined ? "" : "2027-01-15"),
+                visibleAtMs,
+                selectFirstStage(),
+                false);
         arrivals.add(arrival);
+        if (settlement != null) {
+            scheduleEvents(arrival, settlement);
+        }
         verify(
                 payout.getReplaces().isEmpty() || directlyReplacedKeys.add(payout.getReplaces()),
                 "second-replacement",
@@ -671,6 +859,9 @@ public final class SimulatedBank {
 
     private boolean isHidden(Arrival arrival) {
         String key = arrival.receipt().getIdempotencyKey();
+        if (hidesUnsettledPayouts && unsettledKeys.contains(key)) {
+            return true;
+        }
         if (keysWithDeletedReturns.contains(key)
                 && !arrival.receipt().getReturnedReceiptId().isEmpty()) {
             return true;

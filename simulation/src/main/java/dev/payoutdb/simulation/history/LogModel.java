@@ -225,7 +225,9 @@ public final class LogModel {
     }
 
     private void applyOutcome(BatchOutcome outcome, long position) {
-        outcome.getReceiptsList().forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), position));
+        outcome.getReceiptsList().stream()
+                .filter(receipt -> !receipt.hasChangeNotice())
+                .forEach(receipt -> applyReceipt(receipt.getIdempotencyKey(), position));
         if (outcome.getDisposition() == BatchOutcome.Disposition.REFUSED) {
             payouts.values().stream()
                     .filter(payout ->

@@ -27,6 +27,7 @@ public final class PayoutChangeObserver implements RowListener {
             return;
         }
         boolean mayBePaid = payout.getState() == PayoutState.PAID
+                || payout.getState() == PayoutState.SUBMITTED
                 || payout.getConflictingReceiptsList().stream()
                         .anyMatch(receipt -> !receipt.getDeclined() && !receipt.getReversed());
         pendingObservations.add(new Observation(

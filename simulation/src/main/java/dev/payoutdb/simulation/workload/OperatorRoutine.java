@@ -38,7 +38,7 @@ public final class OperatorRoutine {
         random = cluster.getWorld().random().split();
     }
 
-    /** Sets whether uncertain payouts are cancelled and replaced, without regard to receipts that may still come. */
+    /** Sets whether uncertain and overdue payouts are cancelled and replaced, without regard to receipts that may still come. */
     public void setResolving(boolean resolving) {
         this.resolving = resolving;
     }
@@ -76,15 +76,20 @@ public final class OperatorRoutine {
             confirmChangeOfBank(shard);
             confirmBankStatements(shard);
             if (resolving) {
-                operator.listPayouts(
-                        shard,
-                        PayoutListing.newBuilder()
-                                .setState(PayoutState.UNCERTAIN)
-                                .setLimit(PAGE_SIZE),
-                        result -> Results.findValue(result)
-                                .ifPresent(reply -> reply.getPayoutsList().forEach(this::cancelAndReplace)));
+                resolvePayouts(shard, PayoutListing.newBuilder().setState(PayoutState.UNCERTAIN));
+                if (cluster.getBank().hasScheduledEvents()) {
+                    resolvePayouts(shard, PayoutListing.newBuilder().setOverdue(true));
+                }
             }
         }
+    }
+
+    private void resolvePayouts(int shard, PayoutListing.Builder listing) {
+        operator.listPayouts(
+                shard,
+                listing.setLimit(PAGE_SIZE),
+                result -> Results.findValue(result)
+                        .ifPresent(reply -> reply.getPayoutsList().forEach(this::cancelAndReplace)));
     }
 
     /** Follows the remedies of {@code refusals_unconfirmed} and {@code bank_identity_mismatch}, after asking the bank. */

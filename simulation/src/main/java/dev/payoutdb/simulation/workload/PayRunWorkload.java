@@ -108,7 +108,8 @@ public final class PayRunWorkload {
         if (payout.getEvidence().getPayRunId().isEmpty()) {
             return;
         }
-        if (payout.getState() == PayoutState.PAID && random.drawChance(0.1)) {
+        if ((payout.getState() == PayoutState.PAID || payout.getState() == PayoutState.SUBMITTED)
+                && random.drawChance(0.1)) {
             cluster.getBank()
                     .returnPayout(
                             payout.getEvidence().getIdempotencyKey(),

@@ -200,7 +200,11 @@ public final class WriteHistory {
     /** A payout that is known only from its receipt is replayed by any request for the same payment. */
     private static boolean matchesReconstructedPayment(Attempt attempt, PayoutEvidence evidence) {
         return evidence.getForcedLedgerEpoch() != 0
-                && PaymentHash.compute(attempt.getWrittenRequest(evidence)).equals(evidence.getPaymentHash());
+                && Stream.of(
+                                attempt.getWrittenRequest(evidence),
+                                SimulatedBank.maskAccountNumber(attempt.getWrittenRequest(evidence)))
+                        .map(PaymentHash::compute)
+                        .anyMatch(evidence.getPaymentHash()::equals);
     }
 
     private static boolean matchesEvidence(Attempt attempt, PayoutEvidence evidence) {
@@ -208,7 +212,12 @@ public final class WriteHistory {
         // The hash of a rebuilt payout is that of the bank's echo, and its origin has that of the request.
         return OriginTag.parse(evidence.getOrigin())
                         .map(origin -> origin.matchesRequest(body))
-                        .orElseGet(() -> RequestHash.compute(body).equals(evidence.getRequestHash()))
+                        .orElseGet(() -> RequestHash.compute(body).equals(evidence.getRequestHash())
+                                || (evidence.getForcedLedgerEpoch() != 0
+                                        && RequestHash.compute(SimulatedBank.maskAccountNumber(
+                                                                attempt.getWrittenRequest(evidence))
+                                                        .toByteString())
+                                                .equals(evidence.getRequestHash())))
                 && attempt.request.getAccountId().equals(evidence.getAccountId())
                 && attempt.request.getAmountMinor() == evidence.getAmountMinor();
     }

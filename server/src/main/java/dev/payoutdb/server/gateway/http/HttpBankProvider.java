@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.ReadResult;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
@@ -145,6 +146,11 @@ public final class HttpBankProvider implements BankProvider {
     @Override
     public OptionalLong findReceiptLagBoundMs() {
         return limits.findReceiptLagBoundMs();
+    }
+
+    @Override
+    public BankCapabilities getCapabilities() {
+        return limits.getCapabilities();
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.BrokenEntries;
 import dev.payoutdb.core.json.MalformedJson;
 import dev.payoutdb.core.json.PayoutJson;
+import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PayoutValidator;
@@ -39,11 +40,19 @@ public final class ProviderJson {
     private static final int ESTIMATED_PAYOUT_BYTES = 300;
     private static final int MAX_CODE_LENGTH = 64;
 
-    private static final Set<String> ARRIVAL_RESULTS = Set.of("paid", "declined");
+    private static final Set<String> ARRIVAL_RESULTS = Set.of("submitted", "paid", "declined");
 
     /** Any other field of a return may state an amount in the bank's own form. */
     private static final Set<String> FIELDS_WITHOUT_AMOUNT = Set.of(
-            "receipt_id", "result", "returned_receipt_id", "code", "received_at", "account_id", OriginTag.JSON_FIELD);
+            "receipt_id",
+            "result",
+            "returned_receipt_id",
+            "code",
+            "received_at",
+            "account_id",
+            "trace_number",
+            "settlement_date",
+            OriginTag.JSON_FIELD);
 
     private ProviderJson() {}
 
@@ -226,6 +235,16 @@ public final class ProviderJson {
                 BankProvider.createInvalidReceipt(idempotencyKey, fields.receiptId, mayBeReplacement, reason)
                         .toBuilder()
                         .setMayBeReturn(!ARRIVAL_RESULTS.contains(fields.result));
+        // These two need no echo, and no amount in them changes their meaning.
+        if (!receipt.getIdempotencyKey().isEmpty() && !fields.receiptId.isEmpty() && !fields.isBroken) {
+            if (fields.result.equals("corrected")) {
+                return fields.addDetails(BankProvider.createChangeNotice(
+                        idempotencyKey, fields.receiptId, fields.code, fields.correctedData));
+            }
+            if (fields.result.equals(Conflicts.DISHONORED_RESULT)) {
+                return fields.addDetails(BankProvider.createDishonor(idempotencyKey, fields.receiptId, fields.code));
+            }
+        }
         if (receipt.getMayBeReturn()) {
             receipt.setUnknownResult(Ascii.truncate(fields.result, MAX_CODE_LENGTH, "..."));
         } else if (!idempotencyKey.isEmpty() && !fields.receiptId.isEmpty()) {
@@ -255,7 +274,8 @@ public final class ProviderJson {
         if (echoedRequest.getAmountMinor() <= 0) {
             throw new InvalidPayoutException("amount_minor", "must be positive");
         }
-        return switch (fields.result) {
+        Receipt receipt = switch (fields.result) {
+            case "submitted" -> BankProvider.createAcceptance(echoedRequest, fields.receiptId);
             case "paid" -> BankProvider.createReceipt(echoedRequest, fields.receiptId, false);
             case "declined" ->
                 BankProvider.createReceipt(echoedRequest, fields.receiptId, true).toBuilder()
@@ -265,8 +285,19 @@ public final class ProviderJson {
                 requireField("returned_receipt_id", !fields.returnedReceiptId.isEmpty());
                 yield BankProvider.createReturn(echoedRequest, fields.receiptId, fields.returnedReceiptId, fields.code);
             }
-            default -> throw new InvalidPayoutException("result", "must be paid, declined or returned");
+            default ->
+                throw new InvalidPayoutException(
+                        "result", "must be submitted, paid, declined, returned, dishonored or corrected");
         };
+        // A return has its own trace number and date.
+        return fields.result.equals("returned")
+                ? receipt
+                : BankProvider.addTrace(receipt, fields.traceNumber, fields.settlementDate);
+    }
+
+    private static String normalizeResult(String text) {
+        String result = Ascii.toLowerCase(text);
+        return result.equals("pending") || result.equals("accepted") ? "submitted" : result;
     }
 
     private static void requireField(String name, boolean isPresent) throws InvalidPayoutException {
@@ -281,6 +312,9 @@ public final class ProviderJson {
         private String code = "";
         private String returnedReceiptId = "";
         private String origin = "";
+        private String traceNumber = "";
+        private String settlementDate = "";
+        private String correctedData = "";
         private final ReceiptDetails.@Nullable Builder details;
         private boolean isBroken;
 
@@ -322,7 +356,10 @@ public final class ProviderJson {
         public void readField(String name, JsonParser parser) throws IOException {
             switch (name) {
                 case "receipt_id" -> receiptId = parser.getValueAsString("");
-                case "result" -> result = Ascii.toLowerCase(parser.getValueAsString(""));
+                case "result" -> result = normalizeResult(parser.getValueAsString(""));
+                case "trace_number" -> traceNumber = parser.getValueAsString("");
+                case "settlement_date" -> settlementDate = parser.getValueAsString("");
+                case "corrected_data" -> correctedData = parser.getValueAsString("");
                 case "code" -> code = Ascii.truncate(parser.getValueAsString(""), MAX_CODE_LENGTH, "...");
                 case "returned_receipt_id" -> returnedReceiptId = parser.getValueAsString("");
                 case OriginTag.JSON_FIELD ->

@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway.http;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider.Limits;
 import dev.payoutdb.server.gateway.http.ProviderExchange.Reply;
 import java.util.OptionalLong;
@@ -21,6 +22,8 @@ final class ProviderLimits {
     /** What the last reply with status 200 stated. */
     private volatile OptionalLong receiptLagBoundMs = OptionalLong.empty();
 
+    private volatile BankCapabilities capabilities = BankCapabilities.FULL;
+
     ProviderLimits(Limits configured) {
         this.configured = configured;
         this.limits = configured;
@@ -30,6 +33,10 @@ final class ProviderLimits {
         return limits;
     }
 
+    BankCapabilities getCapabilities() {
+        return capabilities;
+    }
+
     OptionalLong findReceiptLagBoundMs() {
         return receiptLagBoundMs;
     }
@@ -37,6 +44,7 @@ final class ProviderLimits {
     /** Adopts the limits in the headers of {@code reply}. {@code rejectedSize} is the size that got a 413, or 0. */
     synchronized void updateLimits(Reply reply, int rejectedSize) {
         if (reply.status() == ProviderExchange.STATUS_OK) {
+            capabilities = CapabilityHeaders.readCapabilities(reply.headers(), capabilities);
             Integer boundMs = Ints.tryParse(Strings.nullToEmpty(reply.headers().get("Max-Receipt-Lag-Ms")));
             receiptLagBoundMs = boundMs == null || boundMs < 0 ? OptionalLong.empty() : OptionalLong.of(boundMs);
         }

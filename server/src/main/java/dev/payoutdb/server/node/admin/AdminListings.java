@@ -287,6 +287,7 @@ public final class AdminListings {
             sharedPosition = Stream.of(
                             state.scanPendingOrHeld(0, 1),
                             state.scanAwaitingReceipt(0, 1),
+                            state.scanSubmitted(0, 1),
                             state.scanFailed(0, 1),
                             state.getHistoryIndexes().scanState(PayoutState.CANCELLED, 0, 1))
                     .flatMap(List::stream)
@@ -304,6 +305,7 @@ public final class AdminListings {
                     case POSITIONS -> state.scanPositions(afterPosition, throughPosition, limit);
                     case PENDING -> state.scanPendingOrHeld(afterPosition, limit);
                     case AWAITING_RECEIPT -> state.scanAwaitingReceipt(afterPosition, limit);
+                    case SUBMITTED -> state.scanSubmitted(afterPosition, limit);
                     case FAILED -> state.scanFailed(afterPosition, limit);
                     case CONFLICTS -> state.scanConflicts(afterPosition, limit);
                     case CANCELLED -> state.getHistoryIndexes().scanState(PayoutState.CANCELLED, afterPosition, limit);

@@ -168,9 +168,8 @@ final class PayoutActions {
                 payout -> ReplacementRules.permitsWriteOff(state, payout),
                 payout -> PayoutOutcomes.isWrittenOffByOperator(payout)
                                 && action.getAttribution().equals(payout.getWrittenOffBy())
-                                && ReplacementRules.getLastOfChain(state, payout)
-                                                .getState()
-                                        != PayoutState.PAID
+                                && !PayoutLifecycle.isSubmittedOrPaid(ReplacementRules.getLastOfChain(state, payout)
+                                        .getState())
                         ? describeCommittedWriteOff()
                         : createRefusal(describeWriteOffRefusal(payout)));
     }

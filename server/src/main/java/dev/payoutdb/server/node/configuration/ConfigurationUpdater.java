@@ -6,7 +6,6 @@ import dev.payoutdb.core.proto.BankIdentity;
 import dev.payoutdb.core.proto.ConfigurationQuery;
 import dev.payoutdb.core.proto.ConfigurationReport;
 import dev.payoutdb.core.proto.LogRecord;
-import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.ShardConfiguration;
 import dev.payoutdb.core.proto.ShardRecord;
@@ -18,6 +17,7 @@ import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.store.IndexEntry;
 import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.Collection;
@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -280,20 +281,21 @@ public final class ConfigurationUpdater {
                         .anyMatch(group -> group.contains(provider) && isOpenAtAnyGateway(group));
     }
 
-    /** Returns the providers whose receipts a forced ledger or the oldest uncertain payout waits for. */
+    /** Returns the providers whose receipts a forced ledger or the oldest uncertain or submitted payout waits for. */
     private List<String> listNeededProviders() {
         ShardState state = context.getState();
         Optional<Ledger> forced = state.getLedgers().findOpenForced();
         if (forced.isPresent()) {
             return getConfiguration().listBanksSince(forced.get().getEndPosition());
         }
-        return state.getHeader().getUncertainCount() == 0
-                ? List.of()
-                : state.scanAwaitingReceipt(0, 1).stream()
-                        .map(entry -> state.getPayoutView(entry.idempotencyKey()))
-                        .filter(payout -> payout.getState() == PayoutState.UNCERTAIN && payout.getBatchPosition() != 0)
-                        .map(payout -> getConfiguration().getProviderAt(payout.getBatchPosition()))
-                        .toList();
+        List<IndexEntry> uncertain =
+                state.getHeader().getUncertainCount() == 0 ? List.of() : state.scanAwaitingReceipt(0, 1);
+        return Stream.concat(uncertain.stream(), state.scanSubmitted(0, 1).stream())
+                .map(entry -> state.getPayoutView(entry.idempotencyKey()))
+                .filter(payout -> !payout.hasResolvedBy() && payout.getBatchPosition() != 0)
+                .map(payout -> getConfiguration().getProviderAt(payout.getBatchPosition()))
+                .distinct()
+                .toList();
     }
 
     /** Silent gateways are reported as such, so the answer is true until one has reported. */

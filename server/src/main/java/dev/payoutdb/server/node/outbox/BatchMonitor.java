@@ -257,15 +257,17 @@ public final class BatchMonitor {
         Set<String> members = new HashSet<>(batch.getIdempotencyKeysList());
         List<String> accountIds = new ArrayList<>(status.getReceiptsCount());
         for (Receipt receipt : status.getReceiptsList()) {
-            // A return is no arrival. It is recorded when the provider's log is read.
-            if (!receipt.getReturnedReceiptId().isEmpty() || !members.contains(receipt.getIdempotencyKey())) {
+            // A return or a notification of change is no arrival. It is recorded when the provider's log is read.
+            if (!receipt.getReturnedReceiptId().isEmpty()
+                    || receipt.hasChangeNotice()
+                    || !members.contains(receipt.getIdempotencyKey())) {
                 continue;
             }
             StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
             accountIds.add(payout.getEvidence().getAccountId());
             switch (ReceiptMatch.classify(payout, receipt)) {
-                // An unapplied record may add the first receipt, so the application tells these three apart.
-                case FIRST, REPETITION, SECOND -> outcome.addReceipts(toEvidence(receipt));
+                // An unapplied record may add the first receipt, so the application tells these apart.
+                case FIRST, UPDATE, REPETITION, SECOND -> outcome.addReceipts(toEvidence(receipt));
                 case OTHER_CONTENT, UNDECIDABLE -> outcome.addConflicts(ReceiptConflicts.createMismatch(receipt));
                 case INVALID -> outcome.addConflicts(ReceiptConflicts.createInvalid(receipt));
                 case RETURN, INVALID_REPETITION -> {}
@@ -290,6 +292,7 @@ public final class BatchMonitor {
                 .clearPaymentHash()
                 .clearOrigin()
                 .clearIsForeign()
+                .clearMaskedEcho()
                 .clearBody()
                 .build();
     }

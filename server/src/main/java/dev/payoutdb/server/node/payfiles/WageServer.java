@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.PayRunKeys;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.ClaimFence;
@@ -194,7 +195,7 @@ public final class WageServer {
         return payout.getCreatedAtMs() >= (isInNoRun ? scan.getWithoutRunSinceMs() : scan.getSinceMs());
     }
 
-    /** An unresolved payout has no body, and so no known destination. */
+    /** An unresolved payout has no body, and one that was rebuilt from a masked echo has no known destination either. */
     private Wage createWage(StoredPayoutOrBuilder payout) {
         PayoutEvidence evidence = payout.getEvidence();
         PayoutRequest.Builder request = Protos.parse(PayoutRequest.parser(), payout.getBody()).toBuilder()
@@ -212,7 +213,10 @@ public final class WageServer {
         if (evidence.hasHold() && payout.getReceiptId().isEmpty() && state.isUnreleased(payout)) {
             wage.setHold(evidence.getHold()).setSubmittedBy(evidence.getSubmittedBy());
         }
-        return wage.setClaim(request.hasDestination() ? claim : claim.clearDestinationHash())
+        return wage.setClaim(
+                        request.hasDestination() && !MaskedNumbers.isMasked(request.getDestination())
+                                ? claim
+                                : claim.clearDestinationHash())
                 .setPayRunId(evidence.getPayRunId())
                 .setCreatedAtMs(payout.getCreatedAtMs())
                 .build();

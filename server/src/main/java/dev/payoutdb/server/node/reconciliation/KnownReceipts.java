@@ -67,11 +67,14 @@ final class KnownReceipts implements RowListener {
             addIrregularKey(keyHash);
         } else if (payout.getGapStatus() != GapStatus.UNRESOLVED) {
             // An unresolved payout still needs the body of its receipt.
-            fingerprints.addHash(ReceiptFingerprint.hashPayment(
+            long payment = ReceiptFingerprint.hashPayment(
                     keyHash,
                     evidence.getPaymentHash(),
                     payout.getReceiptId(),
-                    lifecycle.bank() instanceof BankResult.Declined));
+                    lifecycle.bank() instanceof BankResult.Declined,
+                    lifecycle.bank() instanceof BankResult.Submitted);
+            fingerprints.addHash(
+                    ReceiptFingerprint.addTrace(payment, payout.getBankDetails().getTrace()));
         }
     }
 

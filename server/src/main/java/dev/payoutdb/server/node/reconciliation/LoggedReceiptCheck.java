@@ -1,6 +1,10 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import com.google.common.collect.EvictingQueue;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptCheckpoint;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
@@ -17,10 +21,12 @@ import dev.payoutdb.server.protocol.ReceiptPages;
 import dev.payoutdb.server.protocol.Scope;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -252,7 +258,34 @@ final class LoggedReceiptCheck {
                     ChangeIndex.getEndIndex(checkpoint.getCheckedPosition()),
                     key -> missingKeys.contains(hashKey(key)),
                     storedReceipts::reportMissing,
-                    this::advanceCheckpoint);
+                    this::pauseIfAcceptancesAreUnlisted);
+        }
+
+        /** A log that has none of the submitted payouts may list them only at settlement, so a restore would send them again. */
+        private void pauseIfAcceptancesAreUnlisted() {
+            Set<Boolean> areListed = new HashSet<>();
+            visitReceipts(
+                    ChangeIndex.getEndIndex(checkpoint.getCheckedPosition()),
+                    _ -> true,
+                    receipt -> {
+                        if (state.getPayoutView(receipt.idempotencyKey()).getState() == PayoutState.SUBMITTED) {
+                            areListed.add(!missingKeys.contains(hashKey(receipt.idempotencyKey())));
+                        }
+                    },
+                    () -> {
+                        if (areListed.equals(Set.of(false))
+                                && !state.getHeader().getOutboxPaused()) {
+                            commitLog.append(LogRecord.newBuilder()
+                                    .setOperatorAction(OperatorAction.newBuilder()
+                                            .setAttribution(
+                                                    Attribution.newBuilder()
+                                                            .setActor(context.getName())
+                                                            .setReason(
+                                                                    "The bank's log lacks the payouts that it has accepted, so a restored cluster would send them again."))
+                                            .setSetOutboxPaused(true)));
+                        }
+                        advanceCheckpoint();
+                    });
         }
 
         private void advanceCheckpoint() {

@@ -27,6 +27,7 @@ import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,9 @@ final class ReceiptLogScans {
     private final ShardMap shardMap;
     private final KnownReceipts knownReceipts;
     private final Map<String, ProviderLog> logs = new TreeMap<>();
+
+    /** The providers whose last page stated that they change their entries. */
+    private final Set<String> changingProviders = new HashSet<>();
 
     /** The first position of the bank in force at the last scan, and the monotonic time of the first scan since. */
     private long termFirstPosition = -1;
@@ -138,6 +142,10 @@ final class ReceiptLogScans {
                 || getLog(provider)
                         .prefix()
                         .takeRescanPermit(stable, context.getMonotonicMs(), context.getWallClockMs());
+    }
+
+    boolean hasChangingEntries(String provider) {
+        return state.getConfiguration().listSameBank(provider).stream().anyMatch(changingProviders::contains);
     }
 
     private ReceiptLogProgress getProgress(String provider) {
@@ -333,6 +341,11 @@ final class ReceiptLogScans {
             boolean hasUnknownRange = state.getLedgers().findOpenForced().isPresent();
             List<Receipt> ownReceipts = new ArrayList<>();
             for (Receipt receipt : verifyOrigins(receipts)) {
+                if (receipt.hasChangeNotice()) {
+                    // It names no account, and is no arrival.
+                    ownReceipts.add(receipt);
+                    continue;
+                }
                 if (PayoutReturns.isKeyless(receipt)) {
                     // It is no arrival, so it proves no restore. One shard raises the alarm, in case none has its
                     // payout.
@@ -452,6 +465,11 @@ final class ReceiptLogScans {
                 return;
             }
             lastPage = page;
+            if (page.getHasChangingEntries()) {
+                changingProviders.add(provider);
+            } else {
+                changingProviders.remove(provider);
+            }
             lastPageAtMs = context.getMonotonicMs();
             advanceStableCursor(page);
             Map<Integer, List<Receipt>> pageNotices = noticesByShard;

@@ -101,6 +101,15 @@ final class ReceiptVerifier {
                     payout == null && forcedEpoch != 0 ? normalizeEcho(received) : markChangedResult(received, payout);
             boolean isBeingReconstructed =
                     forcedEpoch != 0 && appender.getUnappliedPosition(receipt.getIdempotencyKey()) != 0;
+            if (receipt.hasChangeNotice()) {
+                // It moves no money, so without a payout it is no finding.
+                if (payout == null
+                        ? isBeingReconstructed
+                        : ReceiptMatch.classify(payout, receipt) == ReceiptMatch.UPDATE) {
+                    outcome.addReceipts(receipt);
+                }
+                continue;
+            }
             if (forcedEpoch == 0 && payout != null && isReturnOfUnsentPayout(receipt, payout)) {
                 // After its return the payout no longer looks unsent, so the lagging receipt would prove nothing.
                 restoreDetector.observeUnsentPayout(receipt, source);
@@ -148,7 +157,9 @@ final class ReceiptVerifier {
             }
         }
         if (outcome.getReceiptsCount() > 0 || outcome.getConflictsCount() > 0) {
-            List<Receipt> settled = outcome.getReceiptsList();
+            List<Receipt> settled = outcome.getReceiptsList().stream()
+                    .filter(receipt -> !receipt.hasChangeNotice())
+                    .toList();
             commitLog.awaitApplied(commitLog.append(LogRecord.newBuilder().setOutcome(outcome)), () -> {
                 settled.forEach(receipt -> unappliedReceipts.remove(receipt.getIdempotencyKey()));
                 if (forcedEpoch != 0) {
@@ -166,7 +177,9 @@ final class ReceiptVerifier {
         return payout != null
                         && !result.isEmpty()
                         && payout.getReceiptId().equals(receipt.getReceiptId())
-                        && result.equals("declined") != PayoutRules.isDeclinedOnArrival(payout)
+                        && !result.equals("submitted")
+                        && (PayoutLifecycle.from(payout).bank() instanceof BankResult.Submitted
+                                || result.equals("declined") != PayoutRules.isDeclinedOnArrival(payout))
                 ? receipt.toBuilder()
                         .setMayBeReturn(true)
                         .setUnknownResult(result)
@@ -284,6 +297,9 @@ final class ReceiptVerifier {
             return ReceiptConflicts.createMismatch(receipt).getExplanation();
         }
         appender.reconstructBody(payout, receipt, source);
+        if (match == ReceiptMatch.UPDATE) {
+            return addToOutcome(receipt, outcome);
+        }
         if (match != ReceiptMatch.FIRST) {
             return PayoutLifecycle.from(payout).bank().explainConflict(receipt).orElse(null);
         }
@@ -375,9 +391,12 @@ final class ReceiptVerifier {
     }
 
     private @Nullable String addToOutcome(Receipt receipt, BatchOutcome.Builder outcome) {
-        Receipt appended = unappliedReceipts.putIfAbsent(receipt.getIdempotencyKey(), receipt);
-        if (appended != null) {
-            return BankResult.from(appended).explainConflict(receipt).orElse(null);
+        Receipt appended = unappliedReceipts.get(receipt.getIdempotencyKey());
+        BankResult result = appended == null ? BankResult.None.INSTANCE : BankResult.from(appended);
+        if (result.isAdvancedBy(receipt)) {
+            unappliedReceipts.put(receipt.getIdempotencyKey(), receipt);
+        } else if (result.explainConflict(receipt).isPresent() || !receipt.hasTrace()) {
+            return result.explainConflict(receipt).orElse(null);
         }
         outcome.addReceipts(BatchMonitor.toEvidence(receipt));
         return null;
@@ -388,6 +407,7 @@ final class ReceiptVerifier {
         Receipt appended = unappliedReceipts.get(receipt.getIdempotencyKey());
         return appended != null
                 && !receipt.getMayBeReturn()
+                && !BankResult.from(appended).isAdvancedBy(receipt)
                 && BankResult.from(appended).explainConflict(receipt).isEmpty();
     }
 

@@ -51,6 +51,7 @@ public final class Reconciler implements StateListener {
     private final FailureCheck failureCheck;
     private final ForcedRecovery forcedRecovery;
     private final LogComparison comparison;
+    private final SettlementMonitor settlements;
     private final ReceiptNotices notices;
     private final RestoreDetector restoreDetector;
     private final ReceiptLogFollower logFollower;
@@ -101,6 +102,7 @@ public final class Reconciler implements StateListener {
                 verifier,
                 () -> state.getLedgers().areAllReconciled());
         forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, scans);
+        settlements = new SettlementMonitor(context, scope, commitLog, reader, verifier, scans::hasChangingEntries);
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
     }
 
@@ -129,6 +131,7 @@ public final class Reconciler implements StateListener {
         forcedRecovery.start();
         new WaivedBankSweep(state, scope, commitLog).start();
         comparison.start();
+        settlements.start();
         logFollower.start();
     }
 

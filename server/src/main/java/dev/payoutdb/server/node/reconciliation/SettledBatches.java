@@ -31,7 +31,7 @@ final class SettledBatches implements StateListener {
     /** {@code digest} is computed once, on any thread, and is empty if the batch has no receipt. */
     record SettledBatch(String gateway, Supplier<OptionalLong> digest) {}
 
-    private record SettledPayout(PayoutEvidence evidence, String receiptId, boolean isDeclined) {}
+    private record SettledPayout(PayoutEvidence evidence, String receiptId, boolean isDeclined, boolean isSubmitted) {}
 
     private final EventLoop loop;
     private final ShardState state;
@@ -75,7 +75,9 @@ final class SettledBatches implements StateListener {
         List<SettledPayout> payouts = new ArrayList<>(results.size());
         for (Receipt result : results) {
             StoredPayoutOrBuilder row = state.getPayoutView(result.getIdempotencyKey());
-            payouts.add(new SettledPayout(row.getEvidence(), row.getReceiptId(), PayoutRules.isDeclinedOnArrival(row)));
+            // The bank's log may have shown the result before the batch was closed.
+            boolean isDeclined = !result.getSubmitted() && PayoutRules.isDeclinedOnArrival(row);
+            payouts.add(new SettledPayout(row.getEvidence(), row.getReceiptId(), isDeclined, result.getSubmitted()));
         }
         unscheduledDigests.add(Suppliers.memoize(() -> computeDigest(payouts)));
         return unscheduledDigests.getLast();
@@ -86,7 +88,8 @@ final class SettledBatches implements StateListener {
             return OptionalLong.empty();
         }
         ReceiptDigest digest = new ReceiptDigest();
-        payouts.forEach(payout -> digest.addPayout(payout.evidence(), payout.receiptId(), payout.isDeclined()));
+        payouts.forEach(payout ->
+                digest.addPayout(payout.evidence(), payout.receiptId(), payout.isDeclined(), payout.isSubmitted()));
         return OptionalLong.of(digest.computeValue());
     }
 

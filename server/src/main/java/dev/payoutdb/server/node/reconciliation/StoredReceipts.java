@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.reconciliation;
 
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.UnexplainedReceipt;
@@ -93,6 +94,7 @@ final class StoredReceipts {
                 .setReceipt(Receipt.newBuilder()
                         .setIdempotencyKey(receipt.idempotencyKey())
                         .setReceiptId(payout.getReceiptId())
+                        .setSubmitted(payout.getState() == PayoutState.SUBMITTED)
                         .setDeclined(PayoutRules.isDeclinedOnArrival(payout)))
                 .setAccountId(payout.getEvidence().getAccountId())
                 .setAmountMinor(payout.getEvidence().getAmountMinor())

@@ -5,6 +5,7 @@ import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutAction;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import java.util.Optional;
@@ -37,6 +38,8 @@ final class ShardActions {
     /** Nearly every payout that is written or read gets nothing from {@link #addActions}, and is shown as it is stored. */
     static boolean isOrdinary(ShardState state, StoredPayoutOrBuilder payout) {
         return payout.getState() == PayoutState.PAID
+                || (payout.getState() == PayoutState.SUBMITTED
+                        && payout.getSettlementWait() == SettlementWait.NOT_OVERDUE)
                 || (payout.getState() == PayoutState.PENDING
                         && payout.getGapStatus() != GapStatus.UNRESOLVED
                         && !state.isHeld(payout)

@@ -503,6 +503,11 @@ public final class ShardState implements StateView {
         return tables.awaitingReceipt.scan(afterPosition, limit);
     }
 
+    /** Returns the next submitted payouts, and none only at the end. */
+    public List<IndexEntry> scanSubmitted(long afterPosition, int limit) {
+        return tables.submitted.scan(afterPosition, limit);
+    }
+
     /** Returns the next failed payouts that need a replacement, and none only at the end. */
     public List<IndexEntry> scanFailed(long afterPosition, int limit) {
         return tables.failed.scan(afterPosition, limit);

@@ -52,6 +52,9 @@ public final class StateTables {
     /** The keys of payouts for which a receipt may still appear, by commit position. */
     public final KeyIndex awaitingReceipt;
 
+    /** The keys of submitted payouts, by commit position. */
+    public final KeyIndex submitted;
+
     /** The keys of failed payouts that need a replacement, by commit position. */
     public final KeyIndex failed;
 
@@ -158,7 +161,8 @@ public final class StateTables {
         tables.add(home);
         held = new KeyIndex(StateLayout.createKeyTable(store, StateLayout.HELD_PREFIX));
         holds = new KeyIndex(StateLayout.createKeyTable(store, StateLayout.HOLD_PREFIX));
-        tables.addAll(List.of(held, holds));
+        submitted = new KeyIndex(StateLayout.createKeyTable(store, StateLayout.SUBMITTED_PREFIX));
+        tables.addAll(List.of(held, holds, submitted));
         tables.addAll(manifests.getTables());
         tables.addAll(payRuns.getTables());
     }

@@ -84,6 +84,7 @@ public final class UnexplainedReceipts {
         return first.getReceiptId().equals(second.getReceiptId())
                 && (header.getRulesVersion() < 4
                         || (first.getDeclined() == second.getDeclined()
+                                && first.getSubmitted() == second.getSubmitted()
                                 && first.getMayBeReturn() == second.getMayBeReturn()
                                 && first.getUnknownResult().equals(second.getUnknownResult())
                                 && first.getReturnedReceiptId().equals(second.getReturnedReceiptId())));
@@ -198,11 +199,17 @@ public final class UnexplainedReceipts {
         return true;
     }
 
-    /** A declared system's payment is expected. A return or a replaced key belongs to another finding. */
+    /** A declared system's payment is expected. A result, a return or a replaced key belongs to another finding. */
     private boolean raisesAlarm(UnexplainedReceipt finding, UnexplainedReceiptRow row) {
         boolean isReturnOfFinding = row.getEntriesCount() > 0
                 && !finding.getReceipt().getReturnedReceiptId().isEmpty();
+        boolean isResultOfFinding = row.getEntriesList().stream()
+                .map(entry -> entry.getFinding().getReceipt())
+                .anyMatch(other ->
+                        other.getReceiptId().equals(finding.getReceipt().getReceiptId())
+                                && other.getSubmitted() != finding.getReceipt().getSubmitted());
         return !isReturnOfFinding
+                && !isResultOfFinding
                 && !isMatchedReturn(finding)
                 && finding.getKind() != UnexplainedReceipt.Kind.UNKNOWN_REPLACEMENT
                 && (isMissing(finding) || !belongsToOtherSystem(finding.getIdempotencyKey()));

@@ -7,8 +7,8 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.OriginTag;
-import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.ClaimFence;
@@ -446,7 +446,7 @@ public final class WriteHandler {
         }
         PayoutRequest request = Protos.parse(PayoutRequest.parser(), body);
         PayoutRequest echo = Protos.parse(PayoutRequest.parser(), existing.getBody());
-        return PaymentHash.compute(request).equals(PaymentHash.compute(echo))
+        return MaskedNumbers.matchesEcho(request, echo)
                 && OriginTag.parse(existing.getEvidence().getOrigin())
                         .map(origin -> origin.matchesRequest(body))
                         .orElseGet(

@@ -22,7 +22,7 @@ class ProviderJsonTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            "paid"                | "pending"       | k1 | r1 | result
+            "paid"                | "on_hold"       | k1 | r1 | result
             "paid"                | "returned"      | k1 | r1 | returned_receipt_id
             5                     | "5"             | k1 | r1 | amount_minor
             5                     | 0               | k1 | r1 | amount_minor

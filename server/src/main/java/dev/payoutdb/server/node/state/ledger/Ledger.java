@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state.ledger;
 
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.Blockers;
 import dev.payoutdb.core.payout.EpochStarts;
 import dev.payoutdb.core.proto.Blocker;
@@ -137,7 +138,7 @@ public final class Ledger {
 
     /** Counts the entries that a receipt could reconstruct. */
     public long countUnresolvedSettled() {
-        return countUnresolved(state -> state == PayoutState.PAID || state == PayoutState.DECLINED);
+        return countUnresolved(state -> PayoutLifecycle.isSubmittedOrPaid(state) || state == PayoutState.DECLINED);
     }
 
     private long countUnresolved(Predicate<PayoutState> stateFilter) {

@@ -8,6 +8,8 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.AttributionOrBuilder;
+import dev.payoutdb.core.proto.BankDetails;
+import dev.payoutdb.core.proto.BankDetailsOrBuilder;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.ConflictingReceiptOrBuilder;
 import dev.payoutdb.core.proto.GapStatus;
@@ -21,6 +23,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Rejection;
 import dev.payoutdb.core.proto.RejectionOrBuilder;
 import dev.payoutdb.core.proto.SalvageStatus;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.StoredReturn;
@@ -474,5 +477,30 @@ abstract class ForwardingPayout implements StoredPayoutOrBuilder {
     @Override
     public boolean isInitialized() {
         return toMessage().isInitialized();
+    }
+
+    @Override
+    public int getSettlementWaitValue() {
+        return getRareFields().getSettlementWaitValue();
+    }
+
+    @Override
+    public SettlementWait getSettlementWait() {
+        return getRareFields().getSettlementWait();
+    }
+
+    @Override
+    public boolean hasBankDetails() {
+        return getRareFields().hasBankDetails();
+    }
+
+    @Override
+    public BankDetails getBankDetails() {
+        return getRareFields().getBankDetails();
+    }
+
+    @Override
+    public BankDetailsOrBuilder getBankDetailsOrBuilder() {
+        return getRareFields().getBankDetailsOrBuilder();
     }
 }

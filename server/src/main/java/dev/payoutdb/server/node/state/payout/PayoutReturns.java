@@ -27,14 +27,17 @@ public final class PayoutReturns {
     }
 
     private static PayoutReturn create(Receipt returned, long amountMinor, String currency) {
+        ReturnedPayment.Builder payment = ReturnedPayment.newBuilder();
+        if (returned.hasMaskedEcho()) {
+            payment.setMaskedEcho(returned.getMaskedEcho());
+        }
         return PayoutReturn.newBuilder()
                 .setIdempotencyKey(returned.getIdempotencyKey())
                 .setReceiptId(returned.getReceiptId())
                 .setReturnedReceiptId(returned.getReturnedReceiptId())
                 .setCode(returned.getCode())
                 .setLogCursor(returned.getLogCursor())
-                .setPayment(ReturnedPayment.newBuilder()
-                        .setRequestHash(returned.getRequestHash())
+                .setPayment(payment.setRequestHash(returned.getRequestHash())
                         .setPaymentHash(returned.getPaymentHash())
                         .setAmountMinor(amountMinor)
                         .setCurrency(currency))
@@ -54,13 +57,13 @@ public final class PayoutReturns {
 
     /** Returns whether {@code returned} echoes the payment of {@code payout}. */
     public static boolean matchesPayout(PayoutReturn returned, StoredPayoutOrBuilder payout) {
+        ReturnedPayment payment = returned.getPayment();
+        Receipt.Builder echo =
+                Receipt.newBuilder().setRequestHash(payment.getRequestHash()).setPaymentHash(payment.getPaymentHash());
+        if (payment.hasMaskedEcho()) {
+            echo.setMaskedEcho(payment.getMaskedEcho());
+        }
         return !returned.hasPayment()
-                || PaymentHash.matchesReceipt(
-                        payout.getEvidence(),
-                        payout.getBody(),
-                        Receipt.newBuilder()
-                                .setRequestHash(returned.getPayment().getRequestHash())
-                                .setPaymentHash(returned.getPayment().getPaymentHash())
-                                .build());
+                || PaymentHash.matchesReceipt(payout.getEvidence(), payout.getBody(), echo.build());
     }
 }

@@ -43,6 +43,12 @@ public final class ReceiptConflicts {
                 .setInvalidResult(getInvalidResult(receipt))
                 .setAmountMinor(received.getAmountMinor())
                 .setCurrency(received.getCurrency());
+        if (receipt.getUnknownResult().equals(Conflicts.DISHONORED_RESULT)) {
+            conflict.setDishonorCode(receipt.getCode())
+                    .setExplanation(
+                            "receipt_id=%s dishonors a return of this payout, with code=%s. The money has gone to the worker's bank again."
+                                    .formatted(receipt.getReceiptId(), receipt.getCode()));
+        }
         if (receipt.getLacksAmount()) {
             conflict.setDeferredReturn(PayoutReturns.create(receipt));
         }

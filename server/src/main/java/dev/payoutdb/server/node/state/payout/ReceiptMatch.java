@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state.payout;
 
+import dev.payoutdb.core.lifecycle.BankResult;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.proto.Receipt;
@@ -9,7 +10,9 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 public enum ReceiptMatch {
     /** The first receipt of exactly this payment. */
     FIRST,
-    /** The receipt that the payout has. */
+    /** The result or further details of the receipt that the payout has, or a new notification of change. */
+    UPDATE,
+    /** It adds nothing to what the payout has. */
     REPETITION,
     /** Another receipt of this payment, or the same one with another result. */
     SECOND,
@@ -29,6 +32,9 @@ public enum ReceiptMatch {
                     ? INVALID_REPETITION
                     : INVALID;
         }
+        if (entry.hasChangeNotice()) {
+            return PaymentDetails.findUpdate(payout, entry).isPresent() ? UPDATE : REPETITION;
+        }
         if (!entry.getReturnedReceiptId().isEmpty()) {
             return RETURN;
         }
@@ -40,6 +46,13 @@ public enum ReceiptMatch {
         if (!hasReceipt) {
             return FIRST;
         }
-        return PayoutLifecycle.from(payout).bank().explainConflict(entry).isPresent() ? SECOND : REPETITION;
+        BankResult result = PayoutLifecycle.from(payout).bank();
+        if (result.explainConflict(entry).isPresent()) {
+            return SECOND;
+        }
+        return result.isAdvancedBy(entry)
+                        || PaymentDetails.findUpdate(payout, entry).isPresent()
+                ? UPDATE
+                : REPETITION;
     }
 }

@@ -30,7 +30,7 @@ public final class UnpaidTotals {
 
     private @Nullable TotalSet selectTotals(PayoutSummary summary) {
         return switch (summary.wageStatus()) {
-            case PENDING, UNCERTAIN, PAID, FAILED, DISPUTED -> null;
+            case PENDING, UNCERTAIN, SUBMITTED, PAID, FAILED, DISPUTED -> null;
             case CANCELLED, CANCELLED_DISPUTED -> cancelled;
             case WRITTEN_OFF -> writtenOff;
             case REPLACED, PAID_EARLIER -> superseded;

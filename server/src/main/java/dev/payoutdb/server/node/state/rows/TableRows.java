@@ -252,6 +252,10 @@ public final class TableRows implements ShardRows {
         int conflictChange = after.computeChange(before, PayoutSummary::hasOpenConflict);
         updateIndex(tables.pending, pendingChange, payout);
         updateIndex(tables.awaitingReceipt, after.computeChange(before, PayoutSummary::isAwaitingReceipt), payout);
+        updateIndex(
+                tables.submitted,
+                after.computeChange(before, summary -> summary.state() == PayoutState.SUBMITTED),
+                payout);
         updateIndex(tables.failed, after.computeChange(before, PayoutSummary::needsReplacement), payout);
         tables.historyIndexes.movePayout(payout, before.state());
         updateIndex(tables.conflicts, conflictChange, payout);
@@ -262,6 +266,7 @@ public final class TableRows implements ShardRows {
                 + after.computeChange(before, summary -> summary.state() == PayoutState.UNCERTAIN));
         header.setUnresolvedCount(
                 header.getUnresolvedCount() + after.computeChange(before, PayoutSummary::isOpenUnresolved));
+        header.setOverdueCount(header.getOverdueCount() + after.computeChange(before, PayoutSummary::isOverdue));
         header.setRejectedCount(header.getRejectedCount() + after.computeChange(before, PayoutSummary::isRejected));
         header.setLateReceiptCount(
                 header.getLateReceiptCount() + after.computeChange(before, PayoutSummary::hasLateReceipt));

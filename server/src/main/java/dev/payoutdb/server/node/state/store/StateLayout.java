@@ -33,6 +33,7 @@ public final class StateLayout {
     public static final char CREATION_TIME_PREFIX = 't';
     public static final char SALVAGE_PREFIX = 'S';
     public static final char SALVAGE_INDEX_PREFIX = 'R';
+    public static final char SUBMITTED_PREFIX = 'U';
     public static final char HOME_PREFIX = 'A';
     public static final char PERMANENT_HOME_PREFIX = 'B';
     public static final char EXPIRING_HOME_PREFIX = 'C';

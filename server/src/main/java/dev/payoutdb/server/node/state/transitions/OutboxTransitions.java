@@ -77,6 +77,7 @@ final class OutboxTransitions {
         rows.touchPayouts(Lists.transform(outcome.getReceiptsList(), Receipt::getIdempotencyKey), true);
         outcome.getReceiptsList().forEach(receipt -> results.applyReceipt(receipt, stamp));
         outcome.getConflictsList().forEach(conflict -> results.applyConflict(conflict, stamp));
+        outcome.getOverdueKeysList().forEach(key -> results.markOverdue(key, stamp));
         if (outcome.getFalseRefusalVersion() > rows.getHeader().getFalseRefusalVersion()) {
             rows.getHeader().setFalseRefusalVersion(outcome.getFalseRefusalVersion());
         }

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state.transitions;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ShardState;
@@ -55,7 +56,10 @@ final class PayoutUpdater {
         if (before.gapStatus() == after.getGapStatus() && before.ledgerCount() == after.getLedgersCount()) {
             // If a forced failover loses this change, readers return only to the payouts that are owed. Nodes migrated
             // from format version 1 at different positions, so they have different entries for its payouts.
-            return before.isOwed() && !state.getLedgers().isOfFormatVersion1(after)
+            // The entry of an acceptance stays too, because the check of the bank's log finds the receipt by it.
+            return before.isOwed()
+                            && before.state() != PayoutState.SUBMITTED
+                            && !state.getLedgers().isOfFormatVersion1(after)
                     ? ShardRows.FeedEntry.SUPERSEDING
                     : ShardRows.FeedEntry.ADDITIONAL;
         }

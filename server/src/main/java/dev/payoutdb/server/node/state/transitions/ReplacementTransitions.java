@@ -7,7 +7,6 @@ import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
-import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.DetachedReplacements;
@@ -144,7 +143,7 @@ final class ReplacementTransitions {
 
     /** One receipt can show on several members of {@code chain}. It counts for its own payout, or else for the oldest. */
     private static boolean mayHaveOwnPayment(StoredPayoutOrBuilder payout, List<StoredPayoutOrBuilder> chain) {
-        return payout.getState() == PayoutState.PAID
+        return PayoutLifecycle.isSubmittedOrPaid(payout.getState())
                 || payout.getConflictingReceiptsList().stream()
                         .filter(Conflicts::isIdentified)
                         .filter(Conflicts::isPaying)

@@ -2,7 +2,6 @@ package dev.payoutdb.server.node.state.transitions;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.payoutdb.core.lifecycle.BankResult;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
@@ -21,6 +20,7 @@ import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.RequestRules;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
+import dev.payoutdb.server.node.state.payout.PaymentDetails;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.RecordStamp;
@@ -39,7 +39,21 @@ final class ResultTransitions {
 
     void applyReceipt(Receipt receipt, RecordStamp stamp) {
         StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
-        applyResult(payout, new PayoutEvent.Arrived(receipt, createReading(payout, stamp)), stamp);
+        boolean hasDetails = receipt.hasTrace() || receipt.hasChangeNotice();
+        if (hasDetails) {
+            PaymentDetails.findUpdate(payout, receipt)
+                    .ifPresent(details -> updater.update(payout, stamp, row -> row.setBankDetails(details)));
+        }
+        if (!receipt.hasChangeNotice()) {
+            applyResult(
+                    hasDetails ? state.getPayoutView(receipt.getIdempotencyKey()) : payout,
+                    new PayoutEvent.Arrived(receipt, createReading(payout, stamp)),
+                    stamp);
+        }
+    }
+
+    void markOverdue(String idempotencyKey, RecordStamp stamp) {
+        applyResult(state.getPayoutView(idempotencyKey), new PayoutEvent.ResultOverdue(), stamp);
     }
 
     void applyConflict(ConflictingReceipt conflict, RecordStamp stamp) {
@@ -93,15 +107,16 @@ final class ResultTransitions {
         PayoutLifecycle after = transition.after();
         if (before.isCancelledUnsent()
                 && before.getWageStatus() == WageStatus.CANCELLED
-                && after.bank() instanceof BankResult.Paid(String receiptId)) {
-            withholdLaterPayouts(evidence, receiptId, stamp);
+                && PayoutLifecycle.isSubmittedOrPaid(after.getState())) {
+            withholdLaterPayouts(evidence, after.bank().getReceiptId(), stamp);
         }
         if ((evidence.getReplaces().isEmpty() && after.chain().replacedBy().isEmpty()) || !transition.hasChanged()) {
             return;
         }
         replacements.updateSuccessors(after.chain().replacedBy(), stamp);
         // Only a settlement ends the alarm of a chain that is still paid twice.
-        boolean hasBecomePaid = before.getState() != PayoutState.PAID && after.getState() == PayoutState.PAID;
+        boolean hasBecomePaid = !PayoutLifecycle.isSubmittedOrPaid(before.getState())
+                && PayoutLifecycle.isSubmittedOrPaid(after.getState());
         if (!after.conflicts().isOpen() && (before.conflicts().isOpen() || hasBecomePaid)) {
             replacements.openConflictIfPaidTwice(evidence.getIdempotencyKey(), stamp);
         }

@@ -86,7 +86,7 @@ final class UnexplainedReceiptTransitions {
                 finding.getKind() == Kind.NEVER_SENT || !finding.getAccountId().isEmpty();
         switch (ReceiptMatch.classify(payout, receipt)) {
             case RETURN -> results.applyReturn(PayoutReturns.create(finding), stamp);
-            case FIRST -> {
+            case FIRST, UPDATE -> {
                 if (provesPayment) {
                     results.applyReceipt(receipt, stamp);
                 } else {

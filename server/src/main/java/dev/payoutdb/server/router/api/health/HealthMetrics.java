@@ -52,7 +52,7 @@ final class HealthMetrics {
         double unknownPart = owed.unknownShards().isEmpty() ? 0 : Double.NaN;
         Map<Tags, Double> counts = new HashMap<>();
         Map<Tags, Double> amounts = new HashMap<>();
-        Stream.of("pending", "uncertain", "declined", "cancelled")
+        Stream.of("pending", "uncertain", "submitted", "declined", "cancelled")
                 .forEach(state -> counts.put(Tags.of("state", state), unknownPart));
         for (OwedPayouts.Sum sum : owed.sums()) {
             Tags tags = Tags.of("state", JsonValues.getLabel(sum.state()));

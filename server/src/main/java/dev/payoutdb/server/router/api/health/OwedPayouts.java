@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The payouts whose worker has no money yet: pending, uncertain, or declined or cancelled and not replaced.
+ * The payouts whose worker has no money yet: pending, uncertain, submitted, or declined or cancelled and not replaced.
  *
  * @param sums by state and currency
  * @param unknownShards the shards that the sums omit, or that are still recovering lost history

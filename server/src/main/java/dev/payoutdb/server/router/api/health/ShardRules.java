@@ -156,6 +156,7 @@ final class ShardRules {
 
     void checkOwedPayouts() {
         checkConflicts();
+        checkOverdue();
         addOwed(
                 "uncertain_payouts",
                 Severity.CRITICAL,
@@ -195,6 +196,21 @@ final class ShardRules {
         shards.stream()
                 .filter(shard -> OwedPayouts.sum(List.of(shard), filter).getCount() > expectedCount.applyAsLong(shard))
                 .forEach(shard -> sink.add(code, severity, SUBJECT_PREFIX + shard.shard(), message, remedy));
+    }
+
+    private void checkOverdue() {
+        long count = shards.stream()
+                .mapToLong(shard -> shard.getPrimaryStatus().getOverdueCount())
+                .sum();
+        shards.stream()
+                .filter(shard -> shard.getPrimaryStatus().getOverdueCount() > 0)
+                .forEach(
+                        shard -> addProblem(
+                                shard,
+                                "settlement_overdue",
+                                "The bank has accepted %s, and has reported no result within settlement_timeout_ms."
+                                        .formatted(OwedPayouts.formatCount(count)),
+                                "Ask the bank about each of payoutdb uncertain list --overdue, and record its answer with payoutdb uncertain resolve."));
     }
 
     private void checkConflicts() {

@@ -27,7 +27,12 @@ import java.util.stream.IntStream;
 /** The operators' lists of payouts, ledger entries and recorded actions. */
 public final class ListEndpoints {
     private static final List<PayoutState> STATES = List.of(
-            PayoutState.PENDING, PayoutState.UNCERTAIN, PayoutState.PAID, PayoutState.DECLINED, PayoutState.CANCELLED);
+            PayoutState.PENDING,
+            PayoutState.UNCERTAIN,
+            PayoutState.SUBMITTED,
+            PayoutState.PAID,
+            PayoutState.DECLINED,
+            PayoutState.CANCELLED);
 
     private final AdminClient client;
     private final PayoutWriter payoutWriter;
@@ -90,6 +95,7 @@ public final class ListEndpoints {
         }
         return filter.setOwed(query.getBoolean("owed"))
                 .setConflict(query.getBoolean("conflict"))
+                .setOverdue(query.getBoolean("overdue"))
                 .setRejected(query.getBoolean("rejected"));
     }
 
@@ -190,6 +196,7 @@ public final class ListEndpoints {
                     + (filter.getSalvaged() ? " salvaged" : "")
                     + (filter.getOwed() ? " owed" : "")
                     + (filter.getConflict() ? " conflict" : "")
+                    + (filter.getOverdue() ? " overdue" : "")
                     + (filter.getRejected() ? " rejected" : "")
                     + (filter.hasCreatedSinceMs() ? " since " + filter.getCreatedSinceMs() : "")
                     + (filter.hasCreatedBeforeMs() ? " before " + filter.getCreatedBeforeMs() : "")

@@ -81,7 +81,9 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
     }
 
     private static boolean isOpen(Total total) {
-        return total.getState() == PayoutState.PENDING || total.getState() == PayoutState.UNCERTAIN;
+        return total.getState() == PayoutState.PENDING
+                || total.getState() == PayoutState.SUBMITTED
+                || total.getState() == PayoutState.UNCERTAIN;
     }
 
     void writeFields(JsonGenerator json) throws IOException {
@@ -95,7 +97,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         long missingCount = coverage.missingCount();
         long stoppedCount = sumCounts(StoredPayRun::getStoppedCount);
         long undecidedCount = owedTotals.stream()
-                .filter(total -> total.getState() != PayoutState.DECLINED)
+                .filter(total -> total.getState() != PayoutState.DECLINED && total.getState() != PayoutState.SUBMITTED)
                 .mapToLong(Total::getCount)
                 .sum();
         boolean isComplete = shards.refusals().isEmpty();

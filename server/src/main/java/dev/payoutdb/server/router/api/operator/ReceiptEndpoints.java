@@ -123,6 +123,9 @@ public final class ReceiptEndpoints {
         if (!receipt.getReturnedReceiptId().isEmpty()) {
             return "returned";
         }
+        if (receipt.getSubmitted()) {
+            return "submitted";
+        }
         return receipt.getDeclined() ? "declined" : "paid";
     }
 

@@ -156,6 +156,7 @@ public record ShardView(int shard, List<NodeReport> nodes, Optional<NodeStatus> 
         writeOptionalNumber(json, "pending_count", known, status.getPendingCount());
         writeOptionalNumber(json, "held_count", known, status.getHeldCount());
         writeOptionalNumber(json, "uncertain_count", known, status.getUncertainCount());
+        writeOptionalNumber(json, "overdue_count", known, status.getOverdueCount());
         writeOptionalNumber(json, "unresolved_count", known, status.getUnresolvedCount());
         writeOptionalNumber(json, "late_receipt_count", known, status.getLateReceiptCount());
         json.writeObjectField("outbox_paused", known ? status.getOutboxPaused() : null);

@@ -10,12 +10,15 @@ import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.Rejections;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.BankDetails;
+import dev.payoutdb.core.proto.ChangeNotice;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutAction;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Rejection;
+import dev.payoutdb.core.proto.SettlementWait;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.EncodedPayout;
@@ -26,11 +29,15 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes payouts as JSON, with the account number masked. */
 public final class PayoutWriter {
     private static final int VISIBLE_CHARACTER_COUNT = 4;
+
+    /** These correct the routing number and the account type. Any other notice may have an account number. */
+    private static final Set<String> UNMASKED_CHANGE_CODES = Set.of("C02", "C05");
 
     // The names that every payout has are encoded once.
     private static final SerializedString IDEMPOTENCY_KEY = new SerializedString("idempotency_key");
@@ -245,6 +252,12 @@ public final class PayoutWriter {
             JsonValues.writeTime(json, "recorded_at", payout.getBankReturn().getRecordedAtMs());
             json.writeEndObject();
         }
+        if (payout.getSettlementWait() == SettlementWait.OVERDUE) {
+            json.writeBooleanField("overdue", true);
+        }
+        if (payout.hasBankDetails()) {
+            writeBankDetails(json, payout.getBankDetails());
+        }
         if (payout.getLateReceipt()) {
             json.writeBooleanField("late_receipt", true);
         }
@@ -255,6 +268,27 @@ public final class PayoutWriter {
             JsonValues.writeArray(
                     json, "conflicting_receipts", payout.getConflictingReceiptsList(), PayoutWriter::writeConflict);
         }
+    }
+
+    private static void writeBankDetails(JsonGenerator json, BankDetails details) throws IOException {
+        writeStringIfPresent(json, "trace_number", details.getTrace().getTraceNumber());
+        writeStringIfPresent(json, "settlement_date", details.getTrace().getSettlementDate());
+        if (details.getChangeNoticesCount() > 0) {
+            JsonValues.writeArray(
+                    json, "change_notices", details.getChangeNoticesList(), PayoutWriter::writeChangeNotice);
+        }
+    }
+
+    private static void writeChangeNotice(JsonGenerator json, ChangeNotice notice) throws IOException {
+        String data = notice.getCorrectedData();
+        json.writeStartObject();
+        json.writeStringField("receipt_id", notice.getReceiptId());
+        JsonValues.writeOptionalString(json, "code", notice.getCode());
+        JsonValues.writeOptionalString(
+                json,
+                "corrected_data",
+                data.isEmpty() || UNMASKED_CHANGE_CODES.contains(notice.getCode()) ? data : maskAccountNumber(data));
+        json.writeEndObject();
     }
 
     private static void writeRejection(JsonGenerator json, StoredPayout payout) throws IOException {
@@ -279,6 +313,9 @@ public final class PayoutWriter {
         JsonValues.writeOptionalNumber(
                 json, "amount_minor", !conflict.getCurrency().isEmpty(), conflict.getAmountMinor());
         JsonValues.writeOptionalString(json, "currency", conflict.getCurrency());
+        if (conflict.hasDishonorCode()) {
+            json.writeStringField("dishonor_code", conflict.getDishonorCode());
+        }
         json.writeEndObject();
     }
 
