@@ -47,6 +47,7 @@ class ArchitectureTest {
                     "..server.config",
                     "..server.coordinator.zookeeper",
                     "..server.gateway.http",
+                    "..server.gateway.nacha",
                     "..server.logging",
                     "..server.process",
                     "..server.security",

@@ -12,6 +12,7 @@ import dev.payoutdb.server.gateway.BankProviderConfig;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -65,7 +66,9 @@ public final class BankReader implements AutoCloseable {
                         Set.of(),
                         false,
                         new BankProviderConfig.Connection("", "", options.authoritiesPem(), null, ""),
-                        true),
+                        true,
+                        Map.of(),
+                        null),
                 CALL_TIMEOUT,
                 options.terminal());
         connectDeadlineNanos = System.nanoTime() + CONNECT_TIMEOUT.toNanos();

@@ -4,6 +4,7 @@ import dev.payoutdb.core.topology.ProviderSpec;
 import java.net.URI;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param proxyUrl an HTTP proxy that permits {@code CONNECT} to the bank
  * @param bankAccountId the account that each of the bank's replies must name
  * @param otherSystemKeyPrefixes begin the keys of other systems that pay through this bank account
+ * @param options are passed to the adapter. The value of a name that ends in {@code _file} names a file, like {@code tokenFile}.
  */
 public record ProviderConfig(
         String url,
@@ -42,7 +44,9 @@ public record ProviderConfig(
         @Nullable String proxyUrl,
         @Nullable String proxyCredentialFile,
         @Nullable String bankAccountId,
-        @Nullable List<String> otherSystemKeyPrefixes) {
+        @Nullable List<String> otherSystemKeyPrefixes,
+        @Nullable Map<String, String> options) {
+    public static final String FILE_OPTION_SUFFIX = "_file";
     public static final String DEFAULT_TOKEN_FILE = "bank-token";
 
     public ProviderConfig(String url, int maxPayoutsPerRequest, int maxRequestsPerSecond) {
@@ -59,6 +63,7 @@ public record ProviderConfig(
                 null,
                 null,
                 sameBankUrls,
+                null,
                 null,
                 null,
                 null,

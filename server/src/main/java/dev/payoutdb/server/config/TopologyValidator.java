@@ -2,6 +2,7 @@ package dev.payoutdb.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.NachaLimits;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
@@ -126,6 +127,15 @@ final class TopologyValidator {
         checkFileName(prefix + "client_certificate_file", provider.clientCertificateFile());
         checkFileName(prefix + "client_key_file", provider.clientKeyFile());
         checkFileName(prefix + "ca_file", provider.caFile());
+        Objects.requireNonNullElse(provider.options(), Map.<String, String>of()).forEach((name, value) -> {
+            String field = prefix + "options." + name;
+            checkField(
+                    provider.adapter() != null && !provider.adapter().equals("http"),
+                    field,
+                    "is not an option of the adapter http");
+            String text = requireField(field, value);
+            checkFileName(field, name.endsWith(ProviderConfig.FILE_OPTION_SUFFIX) ? text : null);
+        });
         checkFileName(prefix + "proxy_credential_file", provider.proxyCredentialFile());
         checkField(
                 (provider.clientCertificateFile() == null) == (provider.clientKeyFile() == null),
@@ -186,9 +196,15 @@ final class TopologyValidator {
             throw new ConfigurationException(prefix + "url: " + e.getReason(), e);
         }
         boolean isHttp = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
-        checkField(isHttp && url.getHost() != null, prefix + "url", "must be an http or https URL with a host");
+        boolean isSftp = "sftp".equals(url.getScheme());
+        if (NachaLimits.ADAPTER_NAME.equals(provider.adapter())) {
+            checkField(isSftp && url.getHost() != null, prefix + "url", "must be an sftp URL with a host");
+        } else {
+            checkField(isHttp && url.getHost() != null, prefix + "url", "must be an http or https URL with a host");
+        }
         checkField(url.getUserInfo() == null, prefix + "url", "must not contain a credential");
-        boolean isProtected = url.getScheme().equals("https")
+        boolean isProtected = isSftp
+                || url.getScheme().equals("https")
                 || new Address(url.getHost().replaceAll("[\\[\\]]", ""), 1).isLoopback();
         checkField(
                 isProtected || Objects.equals(provider.allowPlainHttp(), true),

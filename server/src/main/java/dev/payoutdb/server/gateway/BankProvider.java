@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.ChangeNotice;
 import dev.payoutdb.core.proto.PaymentTrace;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.Severity;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -125,6 +126,11 @@ public interface BankProvider extends AutoCloseable {
     /** Returns whether the bank refused the token in its last refusal of a read. An audit then ends instead of repeating the read. */
     default boolean isTokenRefused() {
         return false;
+    }
+
+    /** Returns what operators must know of the bank, apart from {@link #getUnreadyReason}. {@code status} shows each. */
+    default List<Problem> listProblems() {
+        return List.of();
     }
 
     /** Releases connections and threads. It may block, and is not called on the loop. */
@@ -260,6 +266,9 @@ public interface BankProvider extends AutoCloseable {
                 .setInvalidReason(reason)
                 .build();
     }
+
+    /** A condition of the subject {@code bank}. {@code code} is in snake case, and the texts are sentences. */
+    record Problem(String code, Severity severity, String message, String remedy) {}
 
     /**
      * What the bank accepts.

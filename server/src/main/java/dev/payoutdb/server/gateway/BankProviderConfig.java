@@ -1,6 +1,8 @@
 package dev.payoutdb.server.gateway;
 
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param limits the most that this gateway sends; an adapter may learn lower limits from the bank
  * @param notProcessedStatuses the HTTP statuses, beside 429, with which the bank refuses a whole request
  * @param includesDetails whether receipts should have their {@code details}, which only an audit reads
+ * @param options the topology's {@code provider.options}. An option {@code NAME_file} arrives as {@code NAME}, with the file's content.
+ * @param stateDirectory where a gateway's adapter may keep files that it can rebuild, or null in any other process
  */
 public record BankProviderConfig(
         String adapter,
@@ -20,14 +24,16 @@ public record BankProviderConfig(
         Set<Integer> notProcessedStatuses,
         boolean sendsMetadata,
         Connection connection,
-        boolean includesDetails) {
+        boolean includesDetails,
+        Map<String, String> options,
+        @Nullable Path stateDirectory) {
     public static final String DEFAULT_ADAPTER = "http";
 
     public BankProviderConfig(String adapter, URI url, String token, BankProvider.Limits limits) {
         this(adapter, url, token, limits, Set.of(), false, Connection.DIRECT);
     }
 
-    /** Creates a gateway's configuration, without details. */
+    /** Creates a configuration without details, options or a state directory. */
     public BankProviderConfig(
             String adapter,
             URI url,
@@ -36,7 +42,7 @@ public record BankProviderConfig(
             Set<Integer> notProcessedStatuses,
             boolean sendsMetadata,
             Connection connection) {
-        this(adapter, url, token, limits, notProcessedStatuses, sendsMetadata, connection, false);
+        this(adapter, url, token, limits, notProcessedStatuses, sendsMetadata, connection, false, Map.of(), null);
     }
 
     /**

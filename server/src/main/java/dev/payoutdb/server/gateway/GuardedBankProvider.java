@@ -108,6 +108,16 @@ final class GuardedBankProvider implements BankProvider {
     }
 
     @Override
+    public List<Problem> listProblems() {
+        try {
+            return List.copyOf(adapter.listProblems());
+        } catch (Throwable e) {
+            logDefect(e);
+            return List.of();
+        }
+    }
+
+    @Override
     public String getUnreadyReason() {
         StringBuilder reason = new StringBuilder();
         runGuarded(() -> reason.append(adapter.getUnreadyReason()), reason::append);

@@ -50,6 +50,11 @@ final class ProvenBankProvider implements BankProvider {
     }
 
     @Override
+    public List<Problem> listProblems() {
+        return adapter.listProblems();
+    }
+
+    @Override
     public String getUnreadyReason() {
         return adapter.isReady() ? proof.getFailure() : adapter.getUnreadyReason();
     }

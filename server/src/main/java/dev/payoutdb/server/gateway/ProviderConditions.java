@@ -87,6 +87,9 @@ final class ProviderConditions {
                     "It is unavailable to %s: %s".formatted(gatewayName, provider.getUnreadyReason()),
                     "Check the bank, the network path to it, provider.url and the bank credential.");
         }
+        provider.listProblems()
+                .forEach(problem ->
+                        sink.add(problem.code(), problem.severity(), SUBJECT, problem.message(), problem.remedy()));
         reportSlowRequests(sink);
     }
 

@@ -166,6 +166,10 @@ final class DataDirectory implements AutoCloseable {
         return path.resolve("store");
     }
 
+    Path getAdapterPath() {
+        return path.resolve("adapters");
+    }
+
     Path getLatencyProbePath() {
         return path.resolve("latency-probe");
     }

@@ -19,7 +19,7 @@ final class GatewayService implements Service {
     GatewayService(ProcessContext context, DataDirectory directory) {
         runtime = LoopRuntime.create(context);
         Environment environment = runtime.getEnvironment();
-        providers = new ProviderAdapters(context, environment.loop());
+        providers = new ProviderAdapters(context, environment.loop(), directory.getAdapterPath());
         openReceipts = new OpenReceipts(context, directory);
         receipts = openReceipts.getStore();
         gateway = runtime.call(() -> new Gateway(environment, providers, receipts));

@@ -13,9 +13,11 @@ import dev.payoutdb.server.gateway.http.HttpBankProvider;
 import dev.payoutdb.server.security.Pem;
 import dev.payoutdb.server.security.ProcessSecrets;
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,7 @@ final class ProviderAdapters implements ProviderSource {
 
     private final ProcessContext context;
     private final EventLoop loop;
+    private final Path stateDirectory;
 
     private final Map<String, Long> lastUsedAtMs = new ConcurrentHashMap<>();
     private final Map<String, String> bankAccountIds = new ConcurrentHashMap<>();
@@ -51,7 +54,8 @@ final class ProviderAdapters implements ProviderSource {
     private volatile @Nullable Instant clientCertificateExpiry;
 
     /** Opens the adapters, or throws a {@link ConfigurationException}. */
-    ProviderAdapters(ProcessContext context, EventLoop loop) {
+    ProviderAdapters(ProcessContext context, EventLoop loop, Path stateDirectory) {
+        this.stateDirectory = stateDirectory;
         this.context = context;
         this.loop = loop;
 
@@ -165,7 +169,24 @@ final class ProviderAdapters implements ProviderSource {
                         secrets.readProviderFile(config.clientKeyFile(), true),
                         secrets.readProviderFile(config.caFile(), false),
                         config.proxyUrl() == null ? null : URI.create(config.proxyUrl()),
-                        secrets.readProviderFile(config.proxyCredentialFile(), true)));
+                        secrets.readProviderFile(config.proxyCredentialFile(), true)),
+                false,
+                readOptions(config),
+                stateDirectory);
+    }
+
+    private Map<String, String> readOptions(ProviderConfig config) {
+        Map<String, String> options = new HashMap<>();
+        Objects.requireNonNullElse(config.options(), Map.<String, String>of()).forEach((name, value) -> {
+            if (name.endsWith(ProviderConfig.FILE_OPTION_SUFFIX)) {
+                options.put(
+                        name.substring(0, name.length() - ProviderConfig.FILE_OPTION_SUFFIX.length()),
+                        context.secrets().readProviderFile(value, true));
+            } else {
+                options.putIfAbsent(name, value);
+            }
+        });
+        return options;
     }
 
     private static @Nullable Instant findClientCertificateExpiry(Collection<Adapter> configured) {

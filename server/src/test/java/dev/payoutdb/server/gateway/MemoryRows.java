@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A key-value store that can lose its unflushed writes. */
-final class MemoryRows implements KeyValueStore {
+public final class MemoryRows implements KeyValueStore {
     private TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private TreeMap<byte[], byte[]> flushedRows = new TreeMap<>(rows);
 
-    void dropUnflushedWrites() {
+    public void dropUnflushedWrites() {
         rows = new TreeMap<>(flushedRows);
     }
 
@@ -45,7 +45,10 @@ final class MemoryRows implements KeyValueStore {
 
     @Override
     public List<Row> scanBackward(byte[] startKey, byte[] endKey, int limit) {
-        throw new UnsupportedOperationException("The gateway scans only forward");
+        return rows.subMap(startKey, true, endKey, false).descendingMap().entrySet().stream()
+                .limit(limit)
+                .map(row -> new Row(row.getKey(), row.getValue()))
+                .toList();
     }
 
     @Override

@@ -99,7 +99,7 @@ class ProviderAdaptersTest {
             String url, @Nullable String tokenFile, @Nullable List<ProviderConfig> retired) {
         return new ProviderConfig(
                 url, 1_000, 0, null, null, tokenFile, null, retired, null, null, null, null, null, null, null, null,
-                null);
+                null, null);
     }
 
     private ProviderAdapters openAdapters(TopologySource source, Path directory) {
@@ -113,7 +113,8 @@ class ProviderAdaptersTest {
                         new Conditions(),
                         null,
                         Throwable::printStackTrace),
-                new ManualLoop());
+                new ManualLoop(),
+                directory.resolve("adapters"));
     }
 
     private TopologyFile createTopology(String url, List<String> sameBankUrls) {

@@ -1,0 +1,218 @@
+package dev.payoutdb.server.gateway.nacha;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.NachaLimits;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.RailSegment;
+import dev.payoutdb.core.proto.RailState;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.nacha.RailIndex.Submission;
+import dev.payoutdb.server.gateway.nacha.SegmentStore.StoredSegment;
+import dev.payoutdb.storage.kv.KeyValueStore;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * The log that all gateways share. Only one writer can create the next segment, so each append is conditional on the whole state
+ * before it. It is thread-safe, and blocks. See journal/file-rail.md.
+ */
+final class RailLog {
+    private static final long SETTLEMENT_TIMEOUT_MS = 120_000;
+    private static final long RETRY_DELAY_MS = 250;
+
+    /** The segment of an append may be stored, now or later. After any other exception it is not. */
+    static final class UnknownOutcomeException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnknownOutcomeException(Exception cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
+    interface EntryVisitor {
+        /** Returns whether to go on. {@code acceptance} is the receipt that queued the entry. */
+        boolean visitEntry(long ordinal, Receipt acceptance) throws IOException;
+    }
+
+    private final SegmentStore segments;
+    private final RailIndex index;
+    private final BankReferences references;
+    private final RailEnvironment environment;
+
+    RailLog(SegmentStore segments, KeyValueStore store, BankReferences references, RailEnvironment environment) {
+        this.segments = segments;
+        this.references = references;
+        this.environment = environment;
+        index = new RailIndex(store, references);
+    }
+
+    RailIndex getIndex() {
+        return index;
+    }
+
+    BankReferences getReferences() {
+        return references;
+    }
+
+    /** Applies every segment that existed when the call began. */
+    @CanIgnoreReturnValue
+    synchronized RailState catchUp() throws IOException {
+        while (true) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptedIOException("The adapter is closing");
+            }
+            long number = index.getState().getNextSegment();
+            Optional<StoredSegment> next = segments.findSegment(number);
+            if (next.isEmpty()) {
+                if (!segments.hasSegment(number - 1)) {
+                    throw new IOException(
+                            "The archive has lost segment %d, which this gateway has read. Was it restored?"
+                                    .formatted(number - 1));
+                }
+                return index.getState();
+            }
+            index.applySegment(next.get());
+        }
+    }
+
+    /**
+     * Appends what {@code createSegment} returns for the state at the log's end, and returns that segment. The function runs again
+     * if another writer comes first, and returns nothing to give up.
+     */
+    synchronized Optional<RailSegment> appendSegment(Function<RailState, Optional<RailSegment.Builder>> createSegment)
+            throws IOException {
+        for (int attemptCount = 0; ; attemptCount++) {
+            RailState state = attemptCount == 0 ? index.getState() : catchUp();
+            RailSegment segment = createSegment
+                    .apply(state)
+                    .map(builder -> linkSegment(builder, state))
+                    .orElse(null);
+            if (segment == null) {
+                return Optional.empty();
+            }
+            try {
+                StoredSegment winner = writeSegment(segment, state);
+                index.applySegment(winner);
+                if (winner.segment().getNonce() == segment.getNonce()) {
+                    return Optional.of(segment);
+                }
+            } catch (IOException | RuntimeException e) {
+                throw new UnknownOutcomeException(e);
+            }
+        }
+    }
+
+    private RailSegment linkSegment(RailSegment.Builder segment, RailState state) {
+        return segment.setNumber(state.getNextSegment())
+                .setPreviousHash(state.getLastHash())
+                .setNonce(environment.drawNonce())
+                .setCreatedAtMs(environment.getWallClockMs())
+                .build();
+    }
+
+    /**
+     * Writes {@code segment} once, and returns the segment that has its number for good. If the write fails, an empty segment
+     * competes with it, because a delayed write can succeed only while its number is free.
+     */
+    private StoredSegment writeSegment(RailSegment segment, RailState state) throws IOException {
+        long deadlineMs = environment.getMonotonicMs() + SETTLEMENT_TIMEOUT_MS;
+        for (RailSegment candidate = segment; ; candidate = linkSegment(RailSegment.newBuilder(), state)) {
+            try {
+                Optional<StoredSegment> created = segments.createSegment(candidate);
+                return created.isPresent()
+                        ? created.get()
+                        : segments.findSegment(segment.getNumber())
+                                .orElseThrow(() ->
+                                        new IOException("The archive refuses segment %d as existing, and cannot read it"
+                                                .formatted(segment.getNumber())));
+            } catch (IOException e) {
+                if (environment.getMonotonicMs() >= deadlineMs) {
+                    throw e;
+                }
+                environment.sleep(RETRY_DELAY_MS);
+            }
+        }
+    }
+
+    /**
+     * Queues {@code payouts} for the next file, and returns their receipts, or nothing if {@code mayWrite} has refused. A payout that
+     * no file can hold is declined. It was acknowledged before the cluster changed to this rail.
+     */
+    Optional<List<Receipt>> submitPayouts(List<PayoutRequest> payouts, BooleanSupplier mayWrite) throws IOException {
+        List<Receipt> receipts = payouts.stream()
+                .map(payout -> NachaLimits.findViolation(payout)
+                        .map(violation -> BankProvider.createReceipt(payout, "", true).toBuilder()
+                                .setCode("invalid " + violation.field())
+                                .build())
+                        .orElseGet(() -> BankProvider.createAcceptance(payout, "")))
+                .toList();
+        return appendSegment(state -> {
+                    RailSegment.Builder segment = RailSegment.newBuilder();
+                    long ordinal = state.getNextOrdinal();
+                    for (Receipt receipt : receipts) {
+                        segment.addReceipts(receipt.toBuilder()
+                                .setReceiptId(
+                                        receipt.getSubmitted()
+                                                ? references.formatReference(ordinal++)
+                                                : "%s-%d-%d"
+                                                        .formatted(
+                                                                references.getPrefix(),
+                                                                state.getNextSegment(),
+                                                                segment.getReceiptsCount())));
+                    }
+                    return Optional.of(segment).filter(_ -> mayWrite.getAsBoolean());
+                })
+                .map(RailSegment::getReceiptsList);
+    }
+
+    /** Returns every receipt of {@code idempotencyKeys}, in the order of the log. */
+    List<Receipt> lookUpReceipts(Collection<String> idempotencyKeys) throws IOException {
+        catchUp();
+        Set<String> keys = Set.copyOf(idempotencyKeys);
+        Set<Long> segmentNumbers = new TreeSet<>();
+        keys.forEach(key -> segmentNumbers.addAll(index.listSegments(key)));
+        List<Receipt> receipts = new ArrayList<>();
+        for (long number : segmentNumbers) {
+            segments.readSegment(number).getReceiptsList().stream()
+                    .filter(receipt -> keys.contains(receipt.getIdempotencyKey()))
+                    .forEach(receipts::add);
+        }
+        return receipts;
+    }
+
+    /** Visits the entries from {@code firstOrdinal} to before {@code endOrdinal}, which must be in the log. */
+    void visitEntries(long firstOrdinal, long endOrdinal, EntryVisitor visitor) throws IOException {
+        long ordinal = firstOrdinal;
+        while (ordinal < endOrdinal) {
+            Submission submission = index.getSubmission(ordinal);
+            List<Receipt> acceptances = segments.readSegment(submission.segmentNumber()).getReceiptsList().stream()
+                    .filter(Receipt::getSubmitted)
+                    .toList();
+            for (long end = Math.min(endOrdinal, submission.firstOrdinal() + acceptances.size());
+                    ordinal < end;
+                    ordinal++) {
+                if (!visitor.visitEntry(ordinal, acceptances.get((int) (ordinal - submission.firstOrdinal())))) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Returns the payout as it was submitted. */
+    static PayoutRequest parsePayout(Receipt acceptance) {
+        PayoutRequest payout = Protos.parse(PayoutRequest.parser(), acceptance.getBody());
+        return acceptance.getOrigin().isEmpty()
+                ? payout
+                : payout.toBuilder().setOrigin(acceptance.getOrigin()).build();
+    }
+}

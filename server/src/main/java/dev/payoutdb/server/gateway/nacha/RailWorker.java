@@ -1,0 +1,151 @@
+package dev.payoutdb.server.gateway.nacha;
+
+import dev.payoutdb.core.proto.RailState;
+import dev.payoutdb.core.proto.Severity;
+import dev.payoutdb.server.gateway.BankProvider.Problem;
+import dev.payoutdb.server.gateway.nacha.RailOptions.Name;
+import dev.payoutdb.server.protocol.Backoff;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One gateway's share of the exchange with the bank. Every gateway has one, and any of them can finish what another has begun. */
+final class RailWorker {
+    private static final Logger LOG = LoggerFactory.getLogger(RailWorker.class);
+    private static final long MIN_RETRY_DELAY_MS = 1_000;
+
+    /** Each failed attempt may leave a copy of its file in the archive. */
+    private static final long MAX_RETRY_DELAY_MS = 60_000;
+
+    private static final long MAX_FILE_DELAY_MS = 60_000;
+    private static final long MAX_DURATION_MS = 30L * 86_400_000;
+    private static final int MAX_NAMED_PROBLEMS = 3;
+
+    /** The values of the worker's options. */
+    record Settings(
+            FileSender.Settings files,
+            long reportIntervalMs,
+            long acknowledgementTimeoutMs,
+            List<String> ignoredNames) {
+        static Settings parseOptions(RailOptions options) {
+            return new Settings(
+                    FileSender.Settings.parseOptions(options),
+                    options.getNumber(Name.REPORT_INTERVAL_MS, 100, MAX_DURATION_MS),
+                    options.getNumber(Name.ACKNOWLEDGEMENT_TIMEOUT_MS, 1_000, MAX_DURATION_MS),
+                    options.getList(Name.IGNORED_REPORTS));
+        }
+    }
+
+    private final Rail rail;
+    private final Settings settings;
+    private final FileSender sender;
+    private final ReportImporter importer;
+    private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+    private long nextAttemptAtMs = Long.MIN_VALUE;
+    private long nextImportAtMs = Long.MIN_VALUE;
+    private volatile String failure = "";
+    private volatile List<Problem> problems = List.of();
+
+    /** The cut-off of the oldest unsent entry. The loop compares it, because a step may block for long. */
+    private volatile long dueAtMs = Long.MAX_VALUE;
+
+    RailWorker(Rail rail, Settings settings, Path temporaryFile) {
+        this.rail = rail;
+        this.settings = settings;
+        sender = new FileSender(rail, settings.files(), temporaryFile);
+        importer = new ReportImporter(rail, settings.ignoredNames());
+    }
+
+    /** Does all work that is due. It throws only if the archive is unusable. */
+    void runStep() throws IOException {
+        RailState state = rail.log().catchUp();
+        dueAtMs = sender.findDueTimeMs(state).orElse(Long.MAX_VALUE);
+        boolean mayLead = rail.lease().isAvailable(state);
+        if (rail.environment().getMonotonicMs() >= nextAttemptAtMs) {
+            try {
+                exchangeFiles(mayLead && sender.isFileDue(state));
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("The exchange of files with the bank failed, and will be repeated: {}", e.toString());
+                failure = Objects.requireNonNullElse(e.getMessage(), e.toString());
+                nextAttemptAtMs = rail.environment().getMonotonicMs() + backoff.increaseDelayMs();
+                rail.bank().disconnect();
+            }
+        }
+        rail.lease().releaseIfHeld();
+        problems = describeProblems();
+    }
+
+    private void exchangeFiles(boolean sendsFiles) throws IOException {
+        boolean importsReports = rail.environment().getMonotonicMs() >= nextImportAtMs;
+        if (!sendsFiles && !importsReports) {
+            return;
+        }
+        rail.bank().checkConnection();
+        if (sendsFiles && rail.lease().acquire(sender::isFileDue)) {
+            sender.sendDueFiles();
+        }
+        // A file that has become due goes before the remaining reports.
+        if (importsReports
+                && importer.importReports(() ->
+                        sendsFiles || !sender.isFileDue(rail.log().getIndex().getState()))) {
+            nextImportAtMs = rail.environment().getMonotonicMs() + settings.reportIntervalMs();
+        }
+        failure = "";
+        backoff.resetDelay();
+    }
+
+    private List<Problem> describeProblems() {
+        List<Problem> found = new ArrayList<>();
+        long sentBeforeMs = rail.environment().getWallClockMs() - settings.acknowledgementTimeoutMs();
+        List<String> files = rail.log().getIndex().listUnacknowledgedFiles().stream()
+                .filter(file -> file.getSentAtMs() <= sentBeforeMs
+                        && !settings.ignoredNames().contains(file.getName()))
+                .map(file -> file.getName() + ": "
+                        + (file.getProblem().isEmpty() ? "no acknowledgement has arrived" : file.getProblem()))
+                .toList();
+        if (!files.isEmpty()) {
+            found.add(
+                    new Problem(
+                            "bank_file_unacknowledged",
+                            Severity.CRITICAL,
+                            "The bank has not accepted %d files. %s.".formatted(files.size(), joinFirst(files)),
+                            "Ask the bank about each, and never upload one again. Its payouts stay submitted until a report settles or rejects them."));
+        }
+        if (!importer.getProblems().isEmpty()) {
+            found.add(
+                    new Problem(
+                            "bank_report_unusable",
+                            Severity.CRITICAL,
+                            "%d reports of the bank were not imported whole. %s."
+                                    .formatted(importer.getProblems().size(), joinFirst(importer.getProblems())),
+                            "It may have returns, so read it, and have the bank correct it. Then delete it, or add its name to provider.options.ignored_reports."));
+        }
+        return found;
+    }
+
+    private static String joinFirst(List<String> descriptions) {
+        return descriptions.stream().limit(MAX_NAMED_PROBLEMS).collect(Collectors.joining("; "));
+    }
+
+    /** It does not block, and any thread may call it. */
+    List<Problem> listProblems() {
+        boolean isLate = rail.environment().getWallClockMs() - MAX_FILE_DELAY_MS > dueAtMs;
+        if (!isLate && failure.isEmpty()) {
+            return problems;
+        }
+        Problem delay = new Problem(
+                "bank_files_delayed",
+                isLate ? Severity.CRITICAL : Severity.WARNING,
+                (isLate ? "The file of the cut-off at %s is not sent. ".formatted(Instant.ofEpochMilli(dueAtMs)) : "")
+                        + (failure.isEmpty() ? "" : "The exchange with the bank's server has failed: " + failure),
+                "Check the bank's SFTP server, provider.options and the bank credential. The gateways go on by themselves, so upload nothing by hand.");
+        return Stream.concat(Stream.of(delay), problems.stream()).toList();
+    }
+}

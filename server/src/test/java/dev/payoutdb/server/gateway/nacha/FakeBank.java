@@ -1,0 +1,163 @@
+package dev.payoutdb.server.gateway.nacha;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Strings;
+import com.google.common.io.ByteSource;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A bank's directories, and its own record of what it has collected. It does not deduplicate. */
+final class FakeBank {
+    /** An entry, read without the adapter's code. */
+    record Arrival(String fileName, int batchNumber, String batchHeader, String detail) {
+        String getReference() {
+            return detail.substring(39, 54);
+        }
+
+        long getAmountMinor() {
+            return Long.parseLong(detail.substring(29, 39));
+        }
+    }
+
+    final Map<String, byte[]> stagedFiles = new TreeMap<>();
+    final List<Arrival> arrivals = new ArrayList<>();
+    final List<String> fileHeaders = new ArrayList<>();
+    private final Map<BankServer.Report, byte[]> reports = new LinkedHashMap<>();
+    private long modificationCount;
+
+    void addReport(String name, String content) {
+        addReport(name, content.getBytes(StandardCharsets.UTF_8));
+    }
+
+    void addReport(String name, byte[] content) {
+        reports.keySet().removeIf(report -> report.name().equals(name));
+        reports.put(new BankServer.Report(name, content.length, ++modificationCount), content);
+    }
+
+    /** Checks every control record of the file. */
+    void collectFile(String name, byte[] content) {
+        List<String> records =
+                new String(content, StandardCharsets.US_ASCII).lines().toList();
+        assertThat(records).allMatch(text -> text.matches("[ -~]{94}"));
+        assertThat(records.size() % 10).isZero();
+        fileHeaders.add(records.getFirst());
+        List<Arrival> entries = new ArrayList<>();
+        int index = 1;
+        int batchCount = 0;
+        for (; records.get(index).startsWith("5220"); index++) {
+            String header = records.get(index++);
+            assertThat(Integer.parseInt(header.substring(87))).isEqualTo(++batchCount);
+            int firstEntryIndex = entries.size();
+            for (; records.get(index).startsWith("6"); index++) {
+                entries.add(new Arrival(name, batchCount, header, records.get(index)));
+                assertThat(records.get(index)).endsWith(header.substring(79, 87) + "%07d".formatted(entries.size()));
+            }
+            List<Arrival> batch = entries.subList(firstEntryIndex, entries.size());
+            assertThat(records.get(index))
+                    .isEqualTo("8220%06d".formatted(batch.size())
+                            + formatSums(batch)
+                            + header.substring(40, 50)
+                            + " ".repeat(25)
+                            + header.substring(79));
+        }
+        assertThat(records.get(index).strip())
+                .isEqualTo("9%06d%06d%08d".formatted(batchCount, records.size() / 10, entries.size())
+                        + formatSums(entries));
+        assertThat(records.subList(index + 1, records.size()))
+                .hasSizeLessThan(10)
+                .allMatch("9".repeat(94)::equals);
+        arrivals.addAll(entries);
+    }
+
+    private static String formatSums(List<Arrival> entries) {
+        long hash = entries.stream()
+                .mapToLong(entry -> Long.parseLong(entry.detail().substring(3, 11)))
+                .sum();
+        return "%010d%012d%012d".formatted(hash % 10_000_000_000L, 0, sumAmounts(entries));
+    }
+
+    private static long sumAmounts(List<Arrival> entries) {
+        return entries.stream().mapToLong(Arrival::getAmountMinor).sum();
+    }
+
+    /** Returns an acknowledgement with one line, whose count and total are those of {@code entries}. */
+    static String formatAcknowledgement(
+            List<Arrival> entries, String status, String batch, String reference, String code) {
+        return "file,status,entry_count,credit_total,batch,reference,code,settlement_date\n%s,%s,%d,%s,%s,%s,%s,2027-01-15\n"
+                .formatted(
+                        entries.getFirst().fileName(),
+                        status,
+                        entries.size(),
+                        BigDecimal.valueOf(sumAmounts(entries), 2),
+                        batch,
+                        reference,
+                        code);
+    }
+
+    /** Returns the entry and the addenda of a return, or of a notification of change if {@code code} begins with C. */
+    static String formatReturn(Arrival entry, String transactionCode, String code) {
+        return "6" + transactionCode + entry.detail().substring(3, 78) + "1091000010000001\n"
+                + Strings.padEnd(
+                        (code.startsWith("C") ? "798" : "799") + code
+                                + entry.detail().substring(79) + "      09100001" + "5550001",
+                        79,
+                        ' ')
+                + "091000010000001\n";
+    }
+
+    BankServer connect(FaultPoint faults) {
+        return new BankServer() {
+            @Override
+            public void checkConnection() throws IOException {
+                faults.runOperation(() -> true);
+            }
+
+            @Override
+            public void stageFile(String name, ByteSource content) throws IOException {
+                byte[] bytes = content.read();
+                if (faults.runOperation(
+                        () -> stagedFiles.putIfAbsent(name, Arrays.copyOf(bytes, bytes.length / 2)) != null)) {
+                    throw new IOException("The file exists");
+                }
+                faults.runOperation(() -> stagedFiles.replace(name, bytes) != null);
+            }
+
+            @Override
+            public boolean releaseFile(String name) throws IOException {
+                return faults.runOperation(() -> {
+                    byte[] content = stagedFiles.remove(name);
+                    if (content != null) {
+                        collectFile(name, content);
+                    }
+                    return content != null;
+                });
+            }
+
+            @Override
+            public void deleteStagedFile(String name) throws IOException {
+                faults.runOperation(() -> stagedFiles.remove(name) != null);
+            }
+
+            @Override
+            public List<Report> listReports() throws IOException {
+                return faults.runOperation(() -> List.copyOf(reports.keySet()));
+            }
+
+            @Override
+            public byte[] readReport(Report report) throws IOException {
+                return faults.runOperation(() -> reports.get(report));
+            }
+
+            @Override
+            public void disconnect() {}
+        };
+    }
+}

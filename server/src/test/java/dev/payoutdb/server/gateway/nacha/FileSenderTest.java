@@ -1,0 +1,155 @@
+package dev.payoutdb.server.gateway.nacha;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.payoutdb.core.proto.PaySchedule;
+import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.MemoryRows;
+import dev.payoutdb.server.gateway.nacha.FakeBank.Arrival;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FileSenderTest extends RailScenario {
+    @Test
+    void writesOneBatchForEachEmployerAndDate() throws IOException {
+        start(Map.of("originators", "acme,\"Acme Tools, Inc.\",1222222222"));
+        PayoutRequest.Builder dated = fixture.createPayout("acme")
+                .setSchedule(PaySchedule.newBuilder().setPayDate("2027-01-20"));
+        dated.getDestinationBuilder().setAccountType("savings").setHolderName("Zoë Strauß-Łącka 李\nof a long name");
+        String reference = submitPayouts(
+                        fixture.createPayout("acme"),
+                        dated,
+                        fixture.createPayout("default"),
+                        fixture.createPayout("bolt"),
+                        fixture.createPayout("acme"))
+                .getFirst()
+                .getReceiptId();
+
+        runStepAfter(2_000);
+
+        assertThat(fixture.bank.fileHeaders)
+                .containsExactly(
+                        "101 02100002112345678902701151000A094101FIRST BANK             PAYROLL INC            00000001");
+        assertThat(fixture.bank.arrivals.stream().map(Arrival::batchHeader).distinct())
+                .containsExactly(
+                        "5220ACME TOOLS, INC.                    1222222222PPDPAYROLL         270119   1021000020000001",
+                        "5220ACME TOOLS, INC.                    1222222222PPDPAYROLL         270120   1021000020000002",
+                        "5220PAYROLL INC                         1999999999PPDPAYROLL         270119   1021000020000003",
+                        "5220BOLT                                1999999999PPDPAYROLL         270119   1021000020000004");
+        assertThat(fixture.bank.arrivals.get(2).detail())
+                .isEqualTo("632011000015771001           0000001001" + reference.substring(0, 14)
+                        + "1ZOE STRAUSS-LACKA ??OF  0021000020000003");
+    }
+
+    @Test
+    void sendsAtTheCutOffWhatWasQueuedBeforeIt() throws IOException {
+        start(Map.of("cut_offs", "14:15, 10:30"));
+        submitPayouts(fixture.createPayout("acme"));
+
+        runStepAfter(Duration.ofMinutes(29).toMillis());
+        assertThat(fixture.bank.arrivals).isEmpty();
+        runStepAfter(Duration.ofMinutes(1).toMillis());
+        assertThat(fixture.bank.arrivals).hasSize(1);
+
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(Duration.ofHours(3).toMillis());
+        assertThat(fixture.bank.arrivals).hasSize(1);
+        runStepAfter(Duration.ofHours(1).toMillis());
+        assertThat(fixture.bank.arrivals).hasSize(2);
+    }
+
+    @Test
+    void beginsAnotherFileBeforeTheTotalOverflows() throws IOException {
+        start(Map.of());
+        submitPayouts(Stream.generate(() -> fixture.createPayout("acme").setAmountMinor(9_999_999_999L))
+                .limit(101)
+                .toArray(PayoutRequest.Builder[]::new));
+
+        runStepAfter(2_000);
+
+        assertThat(fixture.bank.fileHeaders).hasSize(2);
+        assertThat(fixture.bank.arrivals).hasSize(101);
+    }
+
+    @Test
+    void declinesAPayoutThatNoFileCanHold() throws IOException {
+        start(Map.of());
+
+        List<Receipt> receipts =
+                submitPayouts(fixture.createPayout("acme").setCurrency("EUR"), fixture.createPayout("acme"));
+        runStepAfter(2_000);
+
+        assertThat(receipts).extracting(Receipt::getCode).containsExactly("invalid currency", "");
+        assertThat(fixture.bank.arrivals)
+                .extracting(Arrival::getReference)
+                .containsExactly(receipts.getLast().getReceiptId());
+    }
+
+    @Test
+    void neverUploadsAgainAStagedFileThatHasDisappeared() throws IOException {
+        start(Map.of());
+        gateway = fixture.startGateway(
+                new FaultPoint() {
+                    @Override
+                    public <T> T runOperation(Operation<T> operation) throws IOException {
+                        if (gateway.log().getIndex().getState().getIsOpenFileStaged()) {
+                            fixture.bank.stagedFiles.clear();
+                        }
+                        return operation.run();
+                    }
+                },
+                new MemoryRows());
+        submitPayouts(fixture.createPayout("acme"));
+
+        runStepAfter(2_000);
+        runStepAfter(60_000);
+
+        assertThat(fixture.bank.arrivals).isEmpty();
+        assertThat(listProblems()).singleElement().asString().contains("bank_file_unacknowledged", "-00000001.ach");
+    }
+
+    @Test
+    void stopsAtAnArchiveThatHasLostOrChangedSegments() throws IOException {
+        start(Map.of());
+        submitPayouts(fixture.createPayout("acme"));
+        byte[] segment = fixture.objects.remove("log-000000000001");
+        assertThatThrownBy(() -> runStepAfter(2_000)).hasMessageContaining("has lost segment 1");
+
+        RailLog other = fixture.startGateway(FaultPoint.NONE, new MemoryRows()).log();
+        for (int count = 0; count < 2; count++) {
+            assertThat(other.submitPayouts(List.of(fixture.createPayout("acme").build()), () -> true))
+                    .isPresent();
+        }
+        assertThatThrownBy(() -> runStepAfter(2_000)).hasMessageContaining("does not follow");
+
+        segment[segment.length - 1]++;
+        fixture.objects.put("log-000000000001", segment);
+        assertThatThrownBy(fixture::readAllReceipts).hasMessageContaining("is damaged");
+        assertThat(fixture.bank.arrivals).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "destination,123456789",
+        "origin,12",
+        "cut_offs,25:00",
+        "cut_offs,every 1s",
+        "time_zone,Mars",
+        "originators,acme",
+        "max_file_entries,0",
+        "cutoffs,10:00"
+    })
+    void namesABadOption(String name, String value) {
+        assertThatThrownBy(() -> start(Map.of(name, value)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("options." + name);
+    }
+}
