@@ -74,6 +74,7 @@ final class BatchSender {
     private final DistributionSummary requestSizes;
     private final Timer requestDurations;
     private final GatewayHealth health;
+    private final ReceiptMarks marks = new ReceiptMarks();
 
     /** The send times of the unanswered requests, oldest first. */
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
@@ -134,6 +135,10 @@ final class BatchSender {
     /** Shares the breaker of another sender to the same bank. It is called before the first request. */
     void setBreaker(CircuitBreaker sharedBreaker) {
         breaker = sharedBreaker;
+    }
+
+    ReceiptMarks getMarks() {
+        return marks;
     }
 
     String getLastAnsweredKey() {
@@ -308,6 +313,10 @@ final class BatchSender {
                     breaker.recordAnswer(request.admission());
                     lastAnsweredReceipt = receipts.getLast();
                     lastAnsweredSentAtMs = request.sentAtMs();
+                    marks.recordAnswer(
+                            receipts,
+                            environment.loop().currentTimeMillis() - (lastAnswerAtMs - request.sentAtMs()),
+                            lastAnswerAtMs);
 
                 } else {
                     recordFailure(request, "The keys of the reply's receipts are not those of the request");

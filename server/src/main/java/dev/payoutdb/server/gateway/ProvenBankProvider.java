@@ -114,37 +114,49 @@ final class ProvenBankProvider implements BankProvider {
      * page that {@code onResult} gets may omit the receipts, which would otherwise outlive a young collection.
      */
     void readReceiptLog(String cursor, Consumer<ReadResult.Page> onUnprovenPage, Consumer<ReadResult> onResult) {
-        adapter.readReceiptLog(cursor, unchecked -> {
-            ReadResult result = checkRead(unchecked);
-            if (result instanceof ReadResult.Page page) {
-                onUnprovenPage.accept(page);
-            }
-            Optional<PageDigest> digest = result instanceof ReadResult.Page page
-                    ? Optional.of(new PageDigest(
-                            cursor,
-                            page.nextCursor(),
-                            page.receipts().size(),
-                            page.receipts().stream()
-                                    .mapToInt(receipt -> receipt.getReceiptId().hashCode())
-                                    .sum()))
-                    : Optional.empty();
-            if (digest.isPresent()
-                    ? digest.equals(lastProvenPage)
-                    : !result.equals(ReadResult.Failed.CURSOR_REJECTED)) {
+        adapter.readReceiptLog(cursor, result -> proveLogPage(cursor, checkRead(result), onUnprovenPage, onResult));
+    }
+
+    /** As the read at a cursor. A bank need not support this one, so its failure casts no doubt on the bank. */
+    void readReceiptLogAfter(
+            String receiptId, Consumer<ReadResult.Page> onUnprovenPage, Consumer<ReadResult> onResult) {
+        adapter.readReceiptLogAfter(receiptId, result -> {
+            if (result instanceof ReadResult.Page) {
+                proveLogPage(receiptId, checkRead(result), onUnprovenPage, onResult);
+            } else {
                 onResult.accept(result);
-                return;
             }
-            ReadResult retained =
-                    result instanceof ReadResult.Page page && !page.nextCursor().isEmpty()
-                            ? new ReadResult.Page(List.of(), page.nextCursor())
-                            : result;
-            proof.awaitNextProof(failure -> {
-                if (failure.isEmpty() && retained instanceof ReadResult.Page page) {
-                    lastProvenPage = digest;
-                    proof.offerAnchors(page.receipts());
-                }
-                onResult.accept(failure.<ReadResult>map(ReadResult.Failed::new).orElse(retained));
-            });
+        });
+    }
+
+    private void proveLogPage(
+            String cursor, ReadResult result, Consumer<ReadResult.Page> onUnprovenPage, Consumer<ReadResult> onResult) {
+        if (result instanceof ReadResult.Page page) {
+            onUnprovenPage.accept(page);
+        }
+        Optional<PageDigest> digest = result instanceof ReadResult.Page page
+                ? Optional.of(new PageDigest(
+                        cursor,
+                        page.nextCursor(),
+                        page.receipts().size(),
+                        page.receipts().stream()
+                                .mapToInt(receipt -> receipt.getReceiptId().hashCode())
+                                .sum()))
+                : Optional.empty();
+        if (digest.isPresent() ? digest.equals(lastProvenPage) : !result.equals(ReadResult.Failed.CURSOR_REJECTED)) {
+            onResult.accept(result);
+            return;
+        }
+        ReadResult retained =
+                result instanceof ReadResult.Page page && !page.nextCursor().isEmpty()
+                        ? new ReadResult.Page(List.of(), page.nextCursor())
+                        : result;
+        proof.awaitNextProof(failure -> {
+            if (failure.isEmpty() && retained instanceof ReadResult.Page page) {
+                lastProvenPage = digest;
+                proof.offerAnchors(page.receipts());
+            }
+            onResult.accept(failure.<ReadResult>map(ReadResult.Failed::new).orElse(retained));
         });
     }
 

@@ -2,7 +2,9 @@ package dev.payoutdb.server.gateway;
 
 import dev.payoutdb.core.proto.BankAvailability;
 import dev.payoutdb.core.proto.Pull;
-import dev.payoutdb.core.proto.ReceiptLogCursor;
+import dev.payoutdb.core.proto.RateUsage;
+import dev.payoutdb.core.proto.ReceiptMark;
+import dev.payoutdb.core.proto.RecorderProbe;
 import dev.payoutdb.core.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
@@ -123,6 +125,20 @@ final class ProviderChannel {
         return conditions;
     }
 
+    /** Returns what the other gateways must know, if anything. */
+    Optional<RateUsage> findUsage() {
+        List<ReceiptMark> marks =
+                sender.getMarks().listSharedMarks(environment.loop().monotonicMillis());
+        return limiter.findUsage()
+                .or(() -> marks.isEmpty() ? Optional.empty() : Optional.of(RateUsage.newBuilder()))
+                .map(usage -> usage.setProvider(providerId).addAllMarks(marks).build());
+    }
+
+    void recordPeerUsage(RecorderProbe probe, RateUsage usage) {
+        limiter.recordPeerUsage(probe, usage);
+        usage.getMarksList().forEach(sender.getMarks()::addMark);
+    }
+
     /** Returns whether no request needs a permit, until a further message arrives. */
     boolean isIdle() {
         return sender.getQueuedPayoutCount() == 0 && lookups.isIdle() && scanner.isIdle();
@@ -154,9 +170,7 @@ final class ProviderChannel {
         }
         sendProbeIfDue();
         sendRequests(nowMs);
-        if (sender.hasBatches()
-                || lookups.hasDueLookups(nowMs)
-                || scanner.findNextFetch(nowMs).isPresent()) {
+        if (sender.hasBatches() || lookups.hasDueLookups(nowMs) || scanner.hasRequest(nowMs)) {
             limiter.recordWaitingRequest();
         }
         saturation.recordSample(
@@ -178,16 +192,16 @@ final class ProviderChannel {
     private void sendRequests(long nowMs) {
         while (limiter.getWaitMs() == 0 && provider.isReady()) {
             boolean urgent = sender.isUrgent(nowMs);
-            Optional<ReceiptLogCursor> scanCursor = scanner.findNextFetch(nowMs);
-            boolean scanOverdue = scanCursor.isPresent() && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
+            boolean hasScanRequest = scanner.hasRequest(nowMs);
+            boolean scanOverdue = hasScanRequest && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
             if (!scanOverdue
                     && lookups.hasDueLookups(nowMs)
                     && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
                 submissionsSinceLookup = 0;
                 lookups.sendRequest();
-            } else if (scanOverdue || (scanCursor.isPresent() && !urgent)) {
+            } else if (scanOverdue || (hasScanRequest && !urgent)) {
                 submissionsSinceScanPage = 0;
-                scanner.sendRequest(scanCursor.orElseThrow());
+                scanner.sendRequest(nowMs);
             } else if (sender.hasBatches()) {
                 submissionsSinceLookup++;
                 submissionsSinceScanPage++;

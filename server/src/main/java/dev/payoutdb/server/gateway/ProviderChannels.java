@@ -163,13 +163,7 @@ final class ProviderChannels {
 
     List<RateUsage> listRateUsages() {
         return channels.values().stream()
-                .flatMap(
-                        channel -> channel
-                                .getLimiter()
-                                .findUsage()
-                                .map(usage -> usage.setProvider(channel.getProviderId())
-                                        .build())
-                                .stream())
+                .flatMap(channel -> channel.findUsage().stream())
                 .toList();
     }
 
@@ -177,7 +171,7 @@ final class ProviderChannels {
         for (RateUsage usage : probe.getRateUsagesList()) {
             ProviderChannel channel = channels.get(usage.getProvider());
             if (channel != null) {
-                channel.getLimiter().recordPeerUsage(probe, usage);
+                channel.recordPeerUsage(probe, usage);
             }
         }
     }

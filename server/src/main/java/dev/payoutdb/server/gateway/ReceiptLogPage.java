@@ -46,6 +46,7 @@ final class ReceiptLogPage {
     private final List<RoutedReceipt> receipts;
     private final ReceiptLogCursor end;
     private final boolean last;
+    private final boolean isPartial;
     private final long keylessCount;
     private final long keylessEndOffset;
 
@@ -53,9 +54,16 @@ final class ReceiptLogPage {
      * Routes the {@code receipts} that a read at {@code start} returned.
      *
      * @param resumeCursor the provider's cursor after the page, or that of {@code start} if it has none
+     * @param isPartial whether a read at {@code start} would have returned more
      */
     ReceiptLogPage(
-            ShardMap shardMap, ReceiptLogCursor start, List<Receipt> receipts, String resumeCursor, boolean isLast) {
+            ShardMap shardMap,
+            ReceiptLogCursor start,
+            List<Receipt> receipts,
+            String resumeCursor,
+            boolean isLast,
+            boolean isPartial) {
+        this.isPartial = isPartial;
         this.start = start;
         long keylessOrdinal = start.getProviderKeylessCount();
         long lastKeylessEndOffset = 0;
@@ -128,6 +136,10 @@ final class ReceiptLogPage {
         return last;
     }
 
+    boolean isPartial() {
+        return isPartial;
+    }
+
     int getReceiptCount() {
         return receipts.size();
     }
@@ -136,6 +148,9 @@ final class ReceiptLogPage {
     OptionalInt findStartIndex(ReceiptLogCursor cursor) {
         if (cursor.getProviderCursor().equals(start.getProviderCursor())) {
             long index = cursor.getOffset() - cursor.getProviderOffset();
+            if (isPartial && index > receipts.size()) {
+                return OptionalInt.empty();
+            }
             // Reading a receipt twice is harmless, so any doubt selects the whole page.
             return OptionalInt.of(isPrecededBy(index, cursor.getLastReceiptId()) ? (int) index : 0);
         }

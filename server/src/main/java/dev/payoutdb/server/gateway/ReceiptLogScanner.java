@@ -6,6 +6,7 @@ import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
+import dev.payoutdb.core.proto.ReceiptMark;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ScanFingerprints;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Serves scans of the provider's receipt log, so that shards that scan at about the same time share each page.
  *
  * <p>It fetches the earliest page that a scan needs, and caches the last few. The next fetch overlaps the page's proof, and even
- * its request if an earlier scan has shown where the page ends. A scan that is ahead waits for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
+ * its request if an earlier scan has shown where the page ends, or {@link LogReadAhead} can guess it. A scan that is ahead waits for those behind it, so that they merge. The end of a scan tells when the next round of periodic scans begins, so
  * that all shards start theirs together.
  *
  * <p>The last page serves only periodic reads, and those that arrived before it was requested. So the end of any other
@@ -114,6 +115,7 @@ final class ReceiptLogScanner {
     private final ProvenBankProvider provider;
     private final RequestLimiter limiter;
     private final BatchSender sender;
+    private final LogReadAhead readAhead;
     private final Map<Integer, IdentifiedScan> scansByShard = new TreeMap<>();
     private final Map<Integer, Long> restartTimesMsByShard = new TreeMap<>();
     private final Set<Integer> shardsWithProvenOrder = new TreeSet<>();
@@ -137,6 +139,7 @@ final class ReceiptLogScanner {
     ReceiptLogScanner(
             Environment environment, ProvenBankProvider provider, RequestLimiter limiter, BatchSender sender) {
         this.sender = sender;
+        readAhead = new LogReadAhead(provider, limiter, sender.getMarks());
         this.environment = environment;
         this.provider = provider;
         this.limiter = limiter;
@@ -191,6 +194,8 @@ final class ReceiptLogScanner {
     }
 
     void checkTimeouts(long nowMs) {
+        readAhead.checkTimeouts(nowMs);
+        continueFromReadAhead(nowMs);
         if (fetches.isEmpty()) {
             failReads(read -> nowMs - read.arrivedAtMs() >= ReceiptLookupQueue.QUEUE_TIMEOUT_MS);
         }
@@ -202,11 +207,46 @@ final class ReceiptLogScanner {
     }
 
     boolean isIdle() {
-        return waitingReads.isEmpty() && prefetchCursor == null;
+        return waitingReads.isEmpty() && prefetchCursor == null && readAhead.isIdle();
+    }
+
+    /** Returns whether {@link #sendRequest} has something to send. */
+    boolean hasRequest(long nowMs) {
+        return findNextRequest(nowMs).isPresent() || findNextMark(nowMs).isPresent();
+    }
+
+    /** Reads one page. The caller has checked the permit, and {@link #hasRequest}. */
+    void sendRequest(long nowMs) {
+        environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
+        findNextRequest(nowMs)
+                .ifPresentOrElse(
+                        this::fetchPage,
+                        () -> readAhead.sendRequest(findNextMark(nowMs).orElseThrow(), readCount, nowMs));
+    }
+
+    private Optional<ReceiptLogCursor> findNextRequest(long nowMs) {
+        return findNextFetch(nowMs).filter(cursor -> !readAhead.mayContinue(cursor));
+    }
+
+    private Optional<ReceiptMark> findNextMark(long nowMs) {
+        return limiter.isLogPaused() ? Optional.empty() : readAhead.findNextMark(nowMs);
+    }
+
+    private void continueFromReadAhead(long nowMs) {
+        if (readAhead.isIdle()) {
+            return;
+        }
+        findNextFetch(nowMs)
+                .ifPresent(cursor -> readAhead.takeContinuation(cursor, nowMs).ifPresent(continuation -> {
+                    LogReadAhead.Read read = continuation.read();
+                    Fetch fetch = addFetch(cursor, read.readSequence, read.requestedAtMs);
+                    routePage(fetch, continuation.page(), true);
+                    read.awaitProof(result -> handleResult(fetch, result));
+                }));
     }
 
     /** Returns the cursor to fetch at now, if any. */
-    Optional<ReceiptLogCursor> findNextFetch(long nowMs) {
+    private Optional<ReceiptLogCursor> findNextFetch(long nowMs) {
         if (!mayFetch() || limiter.isLogPaused() || (waitingReads.isEmpty() && prefetchCursor == null)) {
             return Optional.empty();
         }
@@ -240,49 +280,58 @@ final class ReceiptLogScanner {
         return fetches.stream().noneMatch(fetch -> fetch.continuesScan(cursor));
     }
 
-    /** Fetches one page. The caller has checked the permit. */
-    void sendRequest(ReceiptLogCursor cursor) {
+    private Fetch addFetch(ReceiptLogCursor cursor, long readSequence, long requestedAtMs) {
         prefetchCursor = cursor.equals(prefetchCursor) ? null : prefetchCursor;
-        Fetch fetch = new Fetch(cursor, readCount, environment.loop().monotonicMillis());
-        fetches.add(fetch);
+        fetches.add(new Fetch(cursor, readSequence, requestedAtMs));
+        return fetches.getLast();
+    }
+
+    private void fetchPage(ReceiptLogCursor cursor) {
+        Fetch fetch = addFetch(cursor, readCount, environment.loop().monotonicMillis());
         fetch.predictedEnd = knownPageEnds.get(cursor.getProviderCursor());
         prefetchCursor = fetch.predictedEnd == null ? prefetchCursor : fetch.predictedEnd;
         limiter.takePermit();
-        environment.metrics().counter("payoutdb.gateway.scan.pages").increment();
-        provider.readReceiptLog(cursor.getProviderCursor(), page -> routePage(fetch, page), result -> {
+        provider.readReceiptLog(cursor.getProviderCursor(), page -> routePage(fetch, page, false), result -> {
             limiter.recordLogResult(result);
-            if (!fetches.contains(fetch)) {
-                return;
-            }
-            switch (result) {
-                case ReadResult.Page _ -> {
-                    fetch.isProven = true;
-                    cacheProvenPages();
-                }
-                case ReadResult.Throttled _ -> cancelFetches(fetch);
-                case ReadResult.Failed(String reason) -> {
-                    cancelFetches(fetch);
-                    LOG.warn("A read of the provider's receipt log failed: {}", reason);
-                    Predicate<WaitingRead> isAffected = read -> read.sequence() <= fetch.readSequence
-                            && read.cursor().getProviderCursor().equals(cursor.getProviderCursor());
-                    if (result.equals(ReadResult.Failed.CURSOR_REJECTED)
-                            && !cursor.getProviderCursor().isEmpty()) {
-                        removeReads(isAffected).forEach(this::restartScan);
-                    } else {
-                        failReads(isAffected);
-                    }
-                }
-            }
+            handleResult(fetch, result);
         });
+    }
+
+    private void handleResult(Fetch fetch, ReadResult result) {
+        ReceiptLogCursor cursor = fetch.cursor;
+        if (!fetches.contains(fetch)) {
+            return;
+        }
+        switch (result) {
+            case ReadResult.Page _ -> {
+                fetch.isProven = true;
+                cacheProvenPages();
+            }
+            case ReadResult.Throttled _ -> cancelFetches(fetch);
+            case ReadResult.Failed(String reason) -> {
+                cancelFetches(fetch);
+                LOG.warn("A read of the provider's receipt log failed: {}", reason);
+                Predicate<WaitingRead> isAffected = read -> read.sequence() <= fetch.readSequence
+                        && read.cursor().getProviderCursor().equals(cursor.getProviderCursor());
+                if (result.equals(ReadResult.Failed.CURSOR_REJECTED)
+                        && !cursor.getProviderCursor().isEmpty()) {
+                    removeReads(isAffected).forEach(this::restartScan);
+                } else {
+                    failReads(isAffected);
+                }
+            }
+        }
     }
 
     /** Discards {@code failed}, and everything that may have its cursor from that page. */
     private void cancelFetches(Fetch failed) {
+        readAhead.stop();
         fetches.subList(fetches.indexOf(failed), fetches.size()).clear();
         prefetchCursor = failed.page == null && failed.predictedEnd == null ? prefetchCursor : null;
     }
 
-    private void routePage(Fetch fetch, ReadResult.Page unproven) {
+    private void routePage(Fetch fetch, ReadResult.Page unproven, boolean isPartial) {
+        long latencyMs = environment.loop().monotonicMillis() - fetch.requestedAtMs;
         ShardMap shardMap = environment.getTopology().getShardMap();
         String clusterId = environment.getTopology().getClusterId();
         boolean echoesOrigins = provider.echoesOrigins();
@@ -298,7 +347,8 @@ final class ReceiptLogScanner {
                                         ? markForeignReceipts(unproven.receipts(), clusterId)
                                         : unproven.receipts(),
                                 isLast ? fetch.cursor.getProviderCursor() : unproven.nextCursor(),
-                                isLast)),
+                                isLast,
+                                isPartial)),
                         () -> {
                             ReceiptLogPage page = routed.getFirst();
                             fetch.page = page;
@@ -318,15 +368,28 @@ final class ReceiptLogScanner {
                                     && needsFetch(page.getEnd())) {
                                 prefetchCursor = page.getEnd();
                             }
+                            advanceReadAhead(page, unproven.receipts(), latencyMs);
                             cacheProvenPages();
+                            continueFromReadAhead(environment.loop().monotonicMillis());
                         });
+    }
+
+    private void advanceReadAhead(ReceiptLogPage page, List<Receipt> receipts, long latencyMs) {
+        long nowMs = environment.loop().monotonicMillis();
+        if (page.isPartial()) {
+            readAhead.recordContinuedPage(receipts, page.getEnd(), nowMs);
+        } else if (page.isLast() || knownPageEnds.containsKey(page.getEnd().getProviderCursor())) {
+            readAhead.stop();
+        } else {
+            readAhead.recordRequestedPage(receipts, page.getEnd(), latencyMs, nowMs);
+        }
     }
 
     private void cacheProvenPages() {
         while (!fetches.isEmpty() && fetches.getFirst().isProven && fetches.getFirst().page != null) {
             Fetch fetch = fetches.removeFirst();
             ReceiptLogPage page = requireNonNull(fetch.page);
-            if (!page.isLast()) {
+            if (!page.isLast() && !page.isPartial()) {
                 knownPageEnds.putLast(fetch.cursor.getProviderCursor(), page.getEnd());
             }
             if (knownPageEnds.size() > MAX_KNOWN_PAGE_ENDS) {

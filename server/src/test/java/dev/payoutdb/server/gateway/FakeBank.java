@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,6 +44,10 @@ final class FakeBank implements BankProvider {
     long latencyMs = 40;
     int logPageSize = 100;
     int logReadCount;
+    int readAfterCount;
+    /** Answers the reads that begin after a receipt's ID. */
+    BiConsumer<String, Consumer<ReadResult>> readAfter =
+            (receiptId, onResult) -> readReceiptLog("" + (Integer.parseInt(receiptId.substring(1)) + 1), onResult);
 
     /** How many of its first entries each page of the log lacks. */
     int omittedEntryCount;
@@ -140,6 +145,12 @@ final class FakeBank implements BankProvider {
                 List.copyOf(receipts.subList(start + omittedEntryCount, end)),
                 end < receipts.size() ? "" + end : "",
                 onResult);
+    }
+
+    @Override
+    public void readReceiptLogAfter(String receiptId, Consumer<ReadResult> onResult) {
+        readAfterCount++;
+        readAfter.accept(receiptId, onResult);
     }
 
     private void answerRead(List<Receipt> page, String nextCursor, Consumer<ReadResult> onResult) {
