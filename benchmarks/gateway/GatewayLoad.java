@@ -182,10 +182,12 @@ public final class GatewayLoad {
                 .get();
     }
 
-    /** Like the transport between sites, it compresses large messages. */
+    /** Like the transport between sites, it compresses the large messages of the bulk lane. */
     private static byte[] encodeFrame(Envelope envelope) {
         byte[] serialized = envelope.toByteArray();
-        return serialized.length < MIN_COMPRESSED_BYTES ? serialized : Zstd.compress(serialized, 1);
+        return serialized.length < MIN_COMPRESSED_BYTES || MessagePolicy.getLane(envelope) == Lane.CONTROL
+                ? serialized
+                : Zstd.compress(serialized, 1);
     }
 
     private static Envelope decodeFrame(byte[] frame) {

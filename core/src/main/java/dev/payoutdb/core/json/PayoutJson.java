@@ -13,6 +13,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.io.ContentReference;
 import com.fasterxml.jackson.core.io.IOContext;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.json.ByteSourceJsonBootstrapper;
 import com.fasterxml.jackson.core.util.BufferRecycler;
 import com.google.common.base.Strings;
@@ -66,6 +67,17 @@ public final class PayoutJson {
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
     /** Bounds the memory that one request takes before it is validated. */
     private static final int MAX_BUFFERED_METADATA_ENTRIES = 1_000;
+
+    // The names that most requests have are encoded once.
+    private static final SerializedString IDEMPOTENCY_KEY = new SerializedString("idempotency_key");
+    private static final SerializedString ACCOUNT_ID = new SerializedString("account_id");
+    private static final SerializedString AMOUNT_MINOR = new SerializedString("amount_minor");
+    private static final SerializedString CURRENCY = new SerializedString("currency");
+    private static final SerializedString DESTINATION = new SerializedString("destination");
+    private static final SerializedString ROUTING_NUMBER = new SerializedString("routing_number");
+    private static final SerializedString ACCOUNT_NUMBER = new SerializedString("account_number");
+    private static final SerializedString HOLDER_NAME = new SerializedString("holder_name");
+    private static final SerializedString REFERENCE = new SerializedString("reference");
 
     private PayoutJson() {}
 
@@ -162,14 +174,16 @@ public final class PayoutJson {
 
     /** Writes the fields of {@code request} into the current object, with the account number unmasked. */
     public static void writeRequestFields(JsonGenerator generator, PayoutRequest request) throws IOException {
-        generator.writeStringField("idempotency_key", request.getIdempotencyKey());
-        generator.writeStringField("account_id", request.getAccountId());
-        generator.writeNumberField("amount_minor", request.getAmountMinor());
-        generator.writeStringField("currency", request.getCurrency());
-        generator.writeObjectFieldStart("destination");
-        generator.writeStringField("routing_number", request.getDestination().getRoutingNumber());
-        generator.writeStringField("account_number", request.getDestination().getAccountNumber());
-        generator.writeStringField("holder_name", request.getDestination().getHolderName());
+        writeString(generator, IDEMPOTENCY_KEY, request.getIdempotencyKey());
+        writeString(generator, ACCOUNT_ID, request.getAccountId());
+        generator.writeFieldName(AMOUNT_MINOR);
+        generator.writeNumber(request.getAmountMinor());
+        writeString(generator, CURRENCY, request.getCurrency());
+        generator.writeFieldName(DESTINATION);
+        generator.writeStartObject();
+        writeString(generator, ROUTING_NUMBER, request.getDestination().getRoutingNumber());
+        writeString(generator, ACCOUNT_NUMBER, request.getDestination().getAccountNumber());
+        writeString(generator, HOLDER_NAME, request.getDestination().getHolderName());
         generator.writeEndObject();
         writeOptionalFields(generator, request);
         if (!request.getOrigin().isEmpty()) {
@@ -177,10 +191,15 @@ public final class PayoutJson {
         }
     }
 
+    private static void writeString(JsonGenerator generator, SerializedString name, String value) throws IOException {
+        generator.writeFieldName(name);
+        generator.writeString(value);
+    }
+
     /** Writes those of {@code reference}, {@code metadata} and {@code replaces} that are present. */
     public static void writeOptionalFields(JsonGenerator generator, PayoutRequest request) throws IOException {
         if (request.hasReference()) {
-            generator.writeStringField("reference", request.getReference());
+            writeString(generator, REFERENCE, request.getReference());
         }
         if (request.getMetadataCount() > 0) {
             generator.writeObjectFieldStart("metadata");

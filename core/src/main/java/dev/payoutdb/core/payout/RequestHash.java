@@ -21,7 +21,7 @@ public final class RequestHash {
     }
 
     /** Hashes the first {@code length} bytes of {@code body}. */
-    static ByteString compute(byte[] body, int length) {
+    public static ByteString compute(byte[] body, int length) {
         MessageDigest digest = SHA_256.get();
         digest.update(body, 0, length);
         byte[] hash = new byte[1 + DIGEST_BYTES];

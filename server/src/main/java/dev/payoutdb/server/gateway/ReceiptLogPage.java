@@ -1,6 +1,9 @@
 package dev.payoutdb.server.gateway;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
@@ -234,6 +237,24 @@ final class ReceiptLogPage {
         return page.toByteArray();
     }
 
+    /** Returns a request with only the account and {@code replaces} of {@code body}. Its other texts are costly to decode. */
+    private static PayoutRequest readRoutingFields(ByteString body) {
+        PayoutRequest.Builder request = PayoutRequest.newBuilder();
+        CodedInputStream input = body.newCodedInput();
+        try {
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                switch (WireFormat.getTagFieldNumber(tag)) {
+                    case PayoutRequest.ACCOUNT_ID_FIELD_NUMBER -> request.setAccountId(input.readString());
+                    case PayoutRequest.REPLACES_FIELD_NUMBER -> request.setReplaces(input.readString());
+                    default -> input.skipField(tag);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot parse an echo of %d bytes".formatted(body.size()), e);
+        }
+        return request.build();
+    }
+
     private static RoutedReceipt writeReceipt(ShardMap shardMap, Receipt receipt, CodedOutputStream output) {
         int startOffset = output.getTotalBytesWritten();
 
@@ -242,7 +263,7 @@ final class ReceiptLogPage {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode receipt_id=" + receipt.getReceiptId(), e);
         }
-        PayoutRequest request = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        PayoutRequest request = readRoutingFields(receipt.getBody());
         int claimShard = shardMap.getClaimShard(receipt.getIdempotencyKey());
         return new RoutedReceipt(
                 startOffset,

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.BrokenEntries;
@@ -31,8 +32,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The request and reply bodies of the HTTP provider API. */
@@ -113,7 +116,9 @@ public final class ProviderJson {
         try {
             byte[] json = PayoutJson.convertToUtf8(body);
             try {
-                return readPage(PayoutJson.FACTORY, json, listField, includesDetails);
+                return includesDetails
+                        ? readPage(PayoutJson.FACTORY, json, listField, true)
+                        : readMostlyPlainPage(json, listField);
             } catch (IOException _) {
                 return decodeMalformedReceipts(json, listField, isComplete, includesDetails);
             }
@@ -167,6 +172,63 @@ public final class ProviderJson {
         return identifier.contains(MalformedJson.REPLACEMENT_CHARACTER);
     }
 
+    /** As {@link #readPage}, and faster for the entries that {@link PlainReceiptReader} takes. */
+    private static ReadResult readMostlyPlainPage(byte[] json, String listField) throws IOException {
+        int startOffset = findArray(json, listField);
+        PlainReceiptReader reader = new PlainReceiptReader(json, Math.max(0, startOffset));
+        Receipt first = startOffset < 0 ? null : reader.readReceipt();
+        if (first == null) {
+            return readPage(PayoutJson.FACTORY, json, listField, false);
+        }
+        List<Receipt> receipts = new ArrayList<>(List.of(first));
+        while (reader.skipToken(',')) {
+            reader.skipWhitespace();
+            int offset = reader.getPosition();
+            Receipt receipt = reader.readReceipt();
+            if (receipt == null) {
+                try (JsonParser parser = PayoutJson.FACTORY.createParser(json, offset, json.length - offset)) {
+                    if (parser.nextToken() != JsonToken.START_OBJECT) {
+                        return readPage(PayoutJson.FACTORY, json, listField, false);
+                    }
+                    receipt = readReceiptOrStandIn(json, offset, parser, false);
+                    reader.setPosition(offset + getByteOffset(parser) + 1);
+                }
+            }
+            receipts.add(receipt);
+        }
+        if (!reader.skipToken(']')) {
+            return readPage(PayoutJson.FACTORY, json, listField, false);
+        }
+        // The other fields are read from a copy of the page whose array is empty.
+        byte[] rest = Bytes.concat(
+                Arrays.copyOf(json, startOffset), Arrays.copyOfRange(json, reader.getPosition() - 1, json.length));
+        ReadResult read = readPage(PayoutJson.FACTORY, rest, listField, false);
+        return read instanceof ReadResult.Page page
+                ? new ReadResult.Page(
+                        Stream.concat(receipts.stream(), page.receipts().stream())
+                                .toList(),
+                        page.nextCursor())
+                : read;
+    }
+
+    /** Returns the offset after the bracket that opens the first array {@code listField}, or -1. */
+    private static int findArray(byte[] json, String listField) throws IOException {
+        try (JsonParser parser = PayoutJson.FACTORY.createParser(json)) {
+            parser.nextToken();
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                if (parser.nextToken() == JsonToken.START_ARRAY && name.equals(listField)) {
+                    return getByteOffset(parser) + 1;
+                }
+                parser.skipChildren();
+            }
+            return -1;
+        }
+    }
+
+    private static int getByteOffset(JsonParser parser) {
+        return Math.toIntExact(parser.currentTokenLocation().getByteOffset());
+    }
+
     private static ReadResult readPage(JsonFactory factory, byte[] json, String listField, boolean includesDetails)
             throws IOException {
         try (JsonParser parser = factory.createParser(json)) {
@@ -177,9 +239,9 @@ public final class ProviderJson {
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 JsonToken token = parser.nextToken();
                 if (name.equals(listField) && token == JsonToken.START_ARRAY) {
-                    receipts = new ArrayList<>();
+                    receipts = receipts == null ? new ArrayList<>() : receipts;
                     while (parser.nextToken() != JsonToken.END_ARRAY) {
-                        receipts.add(readReceiptOrStandIn(json, parser, includesDetails));
+                        receipts.add(readReceiptOrStandIn(json, getByteOffset(parser), parser, includesDetails));
                     }
                 } else if (name.equals("next_cursor") && token.isScalarValue()) {
                     nextCursor = parser.getValueAsString("");
@@ -198,9 +260,8 @@ public final class ProviderJson {
         }
     }
 
-    private static Receipt readReceiptOrStandIn(byte[] json, JsonParser parser, boolean includesDetails)
+    private static Receipt readReceiptOrStandIn(byte[] json, int offset, JsonParser parser, boolean includesDetails)
             throws IOException {
-        int offset = Math.toIntExact(parser.currentTokenLocation().getByteOffset());
         try {
             ReceiptFields fields = new ReceiptFields(includesDetails);
             return fields.addDetails(readReceipt(parser, fields));
