@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A serialized {@link StoredPayout} whose common fields are read in place. Parsing it into messages would cost a router more
@@ -79,6 +80,8 @@ public final class EncodedPayout {
     private Text routingNumber = Text.EMPTY;
     private Text accountNumber = Text.EMPTY;
     private Text holderName = Text.EMPTY;
+    private @Nullable Text reference;
+    private boolean hasOtherOptionalFields;
     private int optionalFieldsOffset;
     private int optionalFieldsLength;
 
@@ -152,6 +155,8 @@ public final class EncodedPayout {
             } else if (fieldNumber == PayoutRequest.DESTINATION_FIELD_NUMBER) {
                 readDestination(input);
             } else {
+                reference = fieldNumber == PayoutRequest.REFERENCE_FIELD_NUMBER ? readText(input) : null;
+                hasOtherOptionalFields = reference == null || !input.isAtEnd();
                 input.skipRawBytes(input.getBytesUntilLimit());
                 optionalFieldsOffset = offset;
                 optionalFieldsLength = input.getTotalBytesRead() - offset;
@@ -195,8 +200,23 @@ public final class EncodedPayout {
      * receipt's ID and the batch's position it shows only whether they are set, which is all that the lifecycle's status depends on.
      */
     public StoredPayout getDetails() {
+        StoredPayout ordinary = findOrdinaryDetails();
+        return ordinary == null ? toMessage() : ordinary;
+    }
+
+    /** Returns the details of a row without rare fields, which are one of a few instances. */
+    public @Nullable StoredPayout findOrdinaryDetails() {
         int index = (stateNumber << STATE_SHIFT) | (receiptId.isEmpty() ? 0 : HAS_RECEIPT) | (hasBatch ? HAS_BATCH : 0);
-        return hasRareFields || index >= ORDINARY_DETAILS.length ? toMessage() : ORDINARY_DETAILS[index];
+        return hasRareFields || index >= ORDINARY_DETAILS.length ? null : ORDINARY_DETAILS[index];
+    }
+
+    /** Returns whether the row has a body whose only optional field, if any, is the reference. */
+    public boolean hasOrdinaryBody() {
+        return bodySize > 0 && !hasOtherOptionalFields;
+    }
+
+    public @Nullable Text findReference() {
+        return reference;
     }
 
     /** Returns a request with only those fields of the body that follow its destination. */

@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.MetadataEntry;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -17,18 +18,26 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
+import dev.payoutdb.server.router.api.http.EmployerScope;
+import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.payouts.PayoutWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EncodedPayoutTest {
     private static final List<String> CHARACTERS = List.of("a", "\"", "\\", "\n", "\0", "é", "\u2028", "𝟚", "/");
 
     private final Random random = new Random(1);
+    private List<String> characters = CHARACTERS;
 
     @Test
     void writesEveryCommonFieldAsJsonThatParsesToItsValue() throws IOException {
@@ -64,6 +73,59 @@ class EncodedPayoutTest {
             assertThat(json.at("/created_at").textValue()).isEqualTo("1970-01-01T00:00:00.001Z");
             assertThat(json.at("/updated_at").textValue()).isEqualTo("1970-01-01T00:00:00.002Z");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "acme"})
+    void writesTheSameBytesFromTheTemplateAndFromTheGenerator(String employer) throws IOException {
+        PayoutWriter writer = new PayoutWriter(new ShardMap(4));
+        EmployerScope scope = new EmployerScope(employer);
+        String prefix = Employers.getPrefix("acme");
+        for (int round = 0; round < 2_000; round++) {
+            characters = new ArrayList<>(Collections.nCopies(100, "a"));
+            characters.addAll(round % 2 == 0 ? List.of("é", "/", prefix) : CHARACTERS);
+            PayoutRequest request = createRequest();
+            StoredPayout.Builder row = createOrdinary(
+                            random.nextBoolean()
+                                    ? request
+                                    : request.toBuilder()
+                                            .setAccountId(prefix + "worker")
+                                            .build())
+                    .setStateValue(random.nextInt(1, PayoutState.values().length - 1))
+                    .setReceiptId(random.nextBoolean() ? "" : drawText())
+                    .setBatchPosition(random.nextInt(2))
+                    .setUpdatedAtMs(random.nextLong(1L << random.nextInt(50)));
+            if (random.nextBoolean()) {
+                row.getEvidenceBuilder().clearPayRunId().clearSubmittedBy();
+            }
+            StoredPayout payout = row.build();
+            boolean isReplayed = random.nextBoolean();
+
+            String actual = writeArray(scope, json -> {
+                writer.write(json, payout);
+                writer.writeWritten(json, new WrittenPayout(EncodedPayout.encode(payout), isReplayed));
+            });
+
+            assertThat(actual).isEqualTo(writeArray(scope, json -> {
+                json.writeStartObject();
+                writer.writeFields(json, payout);
+                json.writeEndObject();
+                json.writeStartObject();
+                writer.writeFields(json, payout);
+                json.writeBooleanField("replayed", isReplayed);
+                json.writeEndObject();
+            }));
+        }
+    }
+
+    private static String writeArray(EmployerScope scope, JsonValues.Content items) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (JsonGenerator json = scope.wrapGenerator(PayoutJson.FACTORY.createGenerator(output))) {
+            json.writeStartArray();
+            items.write(json);
+            json.writeEndArray();
+        }
+        return output.toString(StandardCharsets.UTF_8);
     }
 
     @Test
@@ -193,8 +255,8 @@ class EncodedPayoutTest {
 
     /** Some texts exceed the generator's buffer. */
     private String drawText() {
-        return random.ints(random.nextInt(1, random.nextInt(10) == 0 ? 5_000 : 20), 0, CHARACTERS.size())
-                .mapToObj(CHARACTERS::get)
+        return random.ints(random.nextInt(1, random.nextInt(10) == 0 ? 5_000 : 20), 0, characters.size())
+                .mapToObj(characters::get)
                 .collect(Collectors.joining());
     }
 

@@ -9,6 +9,7 @@ import dev.payoutdb.core.proto.Total;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ import java.util.Locale;
 public final class JsonValues {
     private static final long MILLIS_PER_DAY = 86_400_000;
     private static final long YEAR_10000_MS = 253_402_300_800_000L;
-    private static final char[] TIME_TEMPLATE = "\"0000-00-00T00:00:00.000Z\"".toCharArray();
+    private static final byte[] TIME_TEMPLATE = "\"0000-00-00T00:00:00.000Z\"".getBytes(StandardCharsets.US_ASCII);
     private static final ClassValue<List<String>> LABELS = new ClassValue<>() {
         @Override
         protected List<String> computeValue(Class<?> type) {
@@ -58,27 +59,43 @@ public final class JsonValues {
     public static void writeTime(JsonGenerator json, long epochMillis) throws IOException {
         if (epochMillis == 0) {
             json.writeNull();
-        } else if (epochMillis < 0 || epochMillis >= YEAR_10000_MS) {
+        } else if (!hasFixedWidth(epochMillis)) {
             json.writeString(Instant.ofEpochMilli(epochMillis).toString());
         } else {
-            LocalDate date = LocalDate.ofEpochDay(epochMillis / MILLIS_PER_DAY);
-            int millisOfDay = (int) (epochMillis % MILLIS_PER_DAY);
-            char[] text = TIME_TEMPLATE.clone();
-            putDigits(text, 4, date.getYear());
-            putDigits(text, 7, date.getMonthValue());
-            putDigits(text, 10, date.getDayOfMonth());
-            putDigits(text, 13, millisOfDay / 3_600_000);
-            putDigits(text, 16, millisOfDay / 60_000 % 60);
-            putDigits(text, 19, millisOfDay / 1_000 % 60);
-            putDigits(text, 23, millisOfDay % 1_000);
-            json.writeRawValue(text, 0, text.length);
+            byte[] text = new byte[TIME_TEMPLATE.length];
+            json.writeRawValue(new String(text, 0, formatTime(epochMillis, text, 0), StandardCharsets.ISO_8859_1));
         }
     }
 
-    private static void putDigits(char[] text, int lastIndex, int value) {
-        for (int index = lastIndex, rest = value; rest > 0; index--, rest /= 10) {
-            text[index] = (char) ('0' + rest % 10);
-        }
+    public static boolean hasFixedWidth(long epochMillis) {
+        return epochMillis > 0 && epochMillis < YEAR_10000_MS;
+    }
+
+    /** Writes a time of {@linkplain #hasFixedWidth fixed width} with its quotes at {@code offset}, and returns the offset after it. */
+    public static int formatTime(long epochMillis, byte[] text, int offset) {
+        LocalDate date = LocalDate.ofEpochDay(epochMillis / MILLIS_PER_DAY);
+        int millisOfDay = (int) (epochMillis % MILLIS_PER_DAY);
+        System.arraycopy(TIME_TEMPLATE, 0, text, offset, TIME_TEMPLATE.length);
+        putTwoDigits(text, offset + 1, date.getYear() / 100);
+        putTwoDigits(text, offset + 3, date.getYear() % 100);
+        putTwoDigits(text, offset + 6, date.getMonthValue());
+        putTwoDigits(text, offset + 9, date.getDayOfMonth());
+        putTwoDigits(text, offset + 12, millisOfDay / 3_600_000);
+        putTwoDigits(text, offset + 15, millisOfDay / 60_000 % 60);
+        putTwoDigits(text, offset + 18, millisOfDay / 1_000 % 60);
+        putTwoDigits(text, offset + 21, millisOfDay % 1_000 / 10);
+        text[offset + 23] = (byte) ('0' + millisOfDay % 10);
+        return offset + TIME_TEMPLATE.length;
+    }
+
+    private static void putTwoDigits(byte[] text, int index, int value) {
+        text[index] = (byte) ('0' + value / 10);
+        text[index + 1] = (byte) ('0' + value % 10);
+    }
+
+    /** Returns {@code storedId} as {@code json} would write it. */
+    public static String toShownId(JsonGenerator json, String storedId) {
+        return json instanceof LocalIdGenerator local ? local.removePrefix(storedId) : storedId;
     }
 
     /** Writes {@code value}, or null if it is empty. */

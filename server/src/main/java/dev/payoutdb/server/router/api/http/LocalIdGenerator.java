@@ -22,7 +22,11 @@ final class LocalIdGenerator extends JsonGeneratorDelegate {
 
     @Override
     public void writeString(@Nullable String text) throws IOException {
-        super.writeString(text != null && text.contains(prefix) && !isVerbatim() ? text.replace(prefix, "") : text);
+        super.writeString(text != null && text.contains(prefix) && !isVerbatim() ? removePrefix(text) : text);
+    }
+
+    String removePrefix(String text) {
+        return text.replace(prefix, "");
     }
 
     private boolean isVerbatim() {

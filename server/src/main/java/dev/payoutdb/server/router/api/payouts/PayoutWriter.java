@@ -32,7 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes payouts as JSON, with the account number masked. */
+/** Writes payouts as JSON, with the account number masked. One instance serves one thread. */
 public final class PayoutWriter {
     private static final int VISIBLE_CHARACTER_COUNT = 4;
 
@@ -71,9 +71,11 @@ public final class PayoutWriter {
     private static final Map<PayoutAction, SerializedString> ACTION_LABELS = encodeLabels(PayoutAction.class);
 
     private final ShardMap shardMap;
+    private final PayoutTemplate template;
 
     public PayoutWriter(ShardMap shardMap) {
         this.shardMap = shardMap;
+        template = new PayoutTemplate(shardMap);
     }
 
     public void write(JsonGenerator json, StoredPayout payout) throws IOException {
@@ -81,12 +83,19 @@ public final class PayoutWriter {
     }
 
     public void writeEncoded(JsonGenerator json, EncodedPayout row) throws IOException {
+        if (template.tryWrite(json, row, PayoutTemplate.END)) {
+            return;
+        }
         json.writeStartObject();
         writeEncodedFields(json, row);
         json.writeEndObject();
     }
 
     public void writeWritten(JsonGenerator json, WrittenPayout written) throws IOException {
+        if (template.tryWrite(
+                json, written.row(), written.replayed() ? PayoutTemplate.END_AS_REPLAYED : PayoutTemplate.END_AS_NEW)) {
+            return;
+        }
         json.writeStartObject();
         writeEncodedFields(json, written.row());
         json.writeFieldName(REPLAYED);
@@ -98,7 +107,7 @@ public final class PayoutWriter {
         writeEncodedFields(json, EncodedPayout.encode(payout));
     }
 
-    /** A field that {@code row} has an accessor for may be absent from its details. */
+    /** A field that {@code row} has an accessor for may be absent from its details. {@link PayoutTemplate} repeats this method. */
     private void writeEncodedFields(JsonGenerator json, EncodedPayout row) throws IOException {
         StoredPayout details = row.getDetails();
         String accountId = row.getAccountId();
@@ -108,8 +117,7 @@ public final class PayoutWriter {
         writeNumber(json, AMOUNT_MINOR, row.getAmountMinor());
         writeText(json, CURRENCY, row.getCurrency());
         writeBody(json, row, details);
-        json.writeFieldName(STATE);
-        json.writeString(STATE_LABELS.get(details.getState()));
+        writeState(json, details);
         writeNumber(json, VERSION, row.getVersion());
         if (row.getReceiptId().isEmpty()) {
             writeString(json, RECEIPT_ID, null);
@@ -127,6 +135,23 @@ public final class PayoutWriter {
         writeNumber(json, POSITION, row.getCommitPosition());
         json.writeEndObject();
         PayoutLifecycle lifecycle = PayoutLifecycle.from(details);
+        writeStatus(json, details, lifecycle);
+        writeStringIfPresent(json, "pay_run_id", row.getPayRunId());
+        if (accountId.startsWith(Employers.MARKER)) {
+            json.writeStringField("employer", Employers.parseEmployer(accountId));
+        }
+        if (!row.getSubmittedBy().isEmpty()) {
+            writeText(json, SUBMITTED_BY, row.getSubmittedBy());
+        }
+        writeOutcome(json, details, lifecycle, shard);
+    }
+
+    static void writeState(JsonGenerator json, StoredPayout details) throws IOException {
+        json.writeFieldName(STATE);
+        json.writeString(STATE_LABELS.get(details.getState()));
+    }
+
+    static void writeStatus(JsonGenerator json, StoredPayout details, PayoutLifecycle lifecycle) throws IOException {
         WageStatus wage = lifecycle.getWageStatus();
         json.writeFieldName(OWED);
         json.writeBoolean(wage.isOwed());
@@ -137,13 +162,10 @@ public final class PayoutWriter {
             json.writeStringField(
                     "hold_reason", details.getEvidence().getHold().getReleaseAtMs() == 0 ? "approval" : "schedule");
         }
-        writeStringIfPresent(json, "pay_run_id", row.getPayRunId());
-        if (accountId.startsWith(Employers.MARKER)) {
-            json.writeStringField("employer", Employers.parseEmployer(accountId));
-        }
-        if (!row.getSubmittedBy().isEmpty()) {
-            writeText(json, SUBMITTED_BY, row.getSubmittedBy());
-        }
+    }
+
+    static void writeOutcome(JsonGenerator json, StoredPayout details, PayoutLifecycle lifecycle, int shard)
+            throws IOException {
         writeLocation(json, details, shard);
         writeResolution(json, details);
         writeBankResult(json, details);
