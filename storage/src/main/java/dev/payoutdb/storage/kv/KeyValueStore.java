@@ -1,5 +1,6 @@
 package dev.payoutdb.storage.kv;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends AutoCloseable {
     byte @Nullable [] get(byte[] key);
+
+    /** Returns the result of {@link #get} for each of {@code keys}, which all start with the same byte. It is fastest for a few dozen. */
+    default List<byte @Nullable []> getAll(List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        keys.forEach(key -> values.add(get(key)));
+        return values;
+    }
 
     /** Returns whether a cache probably has the row of {@code key}. It never blocks. */
     default boolean isCached(byte[] key) {

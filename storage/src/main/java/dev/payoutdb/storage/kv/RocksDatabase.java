@@ -177,6 +177,17 @@ final class RocksDatabase implements RowCatalog {
         }
     }
 
+    List<byte @Nullable []> getAll(RowFiles files, List<byte[]> keys) {
+        try {
+            return files.getAll(keys);
+        } catch (IOException e) {
+            throw wrapFailure("read", e);
+        } catch (DamagedStoreException e) {
+            recordDamage(e);
+            throw e;
+        }
+    }
+
     void write(Iterable<Mutation> mutations) throws IOException {
         // Reserved pages take no memory until they are used, where growing a large batch would copy it.
         try (RocksBatch batch = new RocksBatch(this, mutations instanceof Collection ? 0 : LAZY_BATCH_RESERVED_BYTES)) {

@@ -129,6 +129,24 @@ public final class RocksKeyValueStore implements KeyValueStore {
     }
 
     @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        RocksDatabase current = getDatabase();
+        RowFiles rowFiles = keys.isEmpty() ? null : current.findRowFiles(RowLayout.getPrefix(keys.getFirst()));
+        if (rowFiles == null) {
+            return KeyValueStore.super.getAll(keys);
+        }
+        try {
+            return current.getAll(rowFiles, keys);
+        } catch (IllegalStateException | UncheckedIOException e) {
+            if (current.equals(database)) {
+                throw e;
+            }
+            // As in get.
+            return getAll(keys);
+        }
+    }
+
+    @Override
     public boolean isCached(byte[] key) {
         RowFiles rowFiles = findRowFiles(RowLayout.getPrefix(key));
         try {

@@ -25,6 +25,7 @@ final class RowFile {
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}\\.(rows|run|filter|index)");
 
     static final int CHECKSUM_BYTES = Integer.BYTES;
+    private static final int CACHE_LINE_BYTES = 64;
 
     /** A block's offset and length. */
     static final int POINTER_BYTES = Long.BYTES + Integer.BYTES;
@@ -116,6 +117,19 @@ final class RowFile {
         byte[] block = new byte[byteCount];
         MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, block, 0, byteCount);
         return verifyBlock(block, offset);
+    }
+
+    /** Loads a range into the processor's cache, if the file is mapped. The result has no meaning. */
+    long touchBytes(long offset, int byteCount) {
+        return wholeMapping == null ? 0 : touchBytes(wholeMapping, offset, byteCount);
+    }
+
+    static long touchBytes(MemorySegment mapping, long offset, int byteCount) {
+        long sum = 0;
+        for (long line = offset & -CACHE_LINE_BYTES; line < offset + byteCount; line += CACHE_LINE_BYTES) {
+            sum += mapping.get(ValueLayout.JAVA_BYTE, line);
+        }
+        return sum;
     }
 
     byte[] readBytes(long offset, int byteCount) throws IOException {

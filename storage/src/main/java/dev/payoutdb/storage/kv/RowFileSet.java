@@ -114,7 +114,7 @@ record RowFileSet(
     }
 
     /** Returns the run that has {@code number}, or into which that run was merged. */
-    private RowRun getRun(int number, boolean isExpiring) {
+    RowRun getRun(int number, boolean isExpiring) {
         boolean isInExpiringRun = isExpiring
                 && !expiringRuns.isEmpty()
                 && number <= expiringRuns.getLast().getStored().getNumber();

@@ -6,6 +6,7 @@ import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
@@ -120,6 +121,21 @@ final class RowFiles implements AutoCloseable {
                     : files.findHistoryRow(key, hash, layout.isExpiring(prefix));
             return row == null ? null : row.value();
         }
+    }
+
+    /** As {@link KeyValueStore#getAll}. */
+    List<byte @Nullable []> getAll(List<byte[]> keys) throws IOException {
+        RowBatchLookup lookup = new RowBatchLookup(keys, hasher);
+        try (RowVersions.Version version = versions.acquire()) {
+            RowFileSet files = version.getFiles();
+            int prefix = RowLayout.getPrefix(keys.getFirst());
+            if (layout.isResident(prefix)) {
+                lookup.searchLog(files.residentLog().log());
+            } else {
+                lookup.searchHistory(files, layout.isExpiring(prefix));
+            }
+        }
+        return lookup.listValues();
     }
 
     boolean isCached(byte[] key) {

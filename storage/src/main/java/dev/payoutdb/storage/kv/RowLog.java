@@ -105,14 +105,30 @@ final class RowLog {
         }
     }
 
+    /** Loads the first slot of {@code hash} into the processor's cache. The result has no meaning. */
+    long touchSlot(long hash) {
+        MemorySegment table = slots;
+        return getSlot(table, getFirstIndex(table, hash));
+    }
+
+    /** As {@link #touchSlot}, for the start of the probable row. */
+    long touchRow(long hash) {
+        long slot = findSlot(hash);
+        return slot == 0 ? 0 : RowFile.touchBytes(rows.mapping(), getOffset(slot), 1);
+    }
+
     /** Returns whether the log probably has a row with {@code hash}, without reading the file. */
     boolean hasHash(long hash) {
+        return findSlot(hash) != 0;
+    }
+
+    private long findSlot(long hash) {
         MemorySegment table = slots;
         int index = getFirstIndex(table, hash);
         while (getSlot(table, index) != 0 && !hasSameHash(getSlot(table, index), hash)) {
             index = getNextIndex(table, index);
         }
-        return getSlot(table, index) != 0;
+        return getSlot(table, index);
     }
 
     /** Adds a row that no lookup finds before {@link #publishRows}. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /** Sorted rows of a {@link RowRun}. Its block has the rows' uncompressed length, or 0 if they are not compressed, and then the rows. */
 final class RowPage {
@@ -24,7 +25,11 @@ final class RowPage {
 
     /** Reads the page whose pointer begins at {@code pointer[start]}. */
     static RowPage read(RowFile file, byte[] pointer, int start) throws IOException {
-        byte[] block = file.readBlock(pointer, start);
+        return decode(file.readBlock(pointer, start));
+    }
+
+    /** {@code block} is verified. */
+    static RowPage decode(byte[] block) {
         int rawBytes = BigEndian.readInt(block, RowFile.CHECKSUM_BYTES);
         if (rawBytes == 0) {
             return new RowPage(block, ROWS_START);
@@ -46,8 +51,23 @@ final class RowPage {
     }
 
     RowPage readChild(RowFile file, int index) throws IOException {
+        return read(file, bytes, getPointerStart(index));
+    }
+
+    /** Returns where the pointer to the child {@code index} begins in {@link #getBytes}. */
+    int getPointerStart(int index) {
         int offset = offsets.getInt(index);
-        return read(file, bytes, offset + RowEncoding.readByteCount(bytes, offset) - RowFile.POINTER_BYTES);
+        return offset + RowEncoding.readByteCount(bytes, offset) - RowFile.POINTER_BYTES;
+    }
+
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    @Nullable
+    Mutation findRow(byte[] key) {
+        int index = findFloor(key);
+        return index < getRowCount() && compareKey(index, key) == 0 ? getRow(index) : null;
     }
 
     /** Returns the index of the last row whose key is at most {@code key}, or 0 if there is none. */

@@ -32,7 +32,7 @@ final class RowRun {
         return stored;
     }
 
-    private RowPage loadRoot() throws IOException {
+    RowPage loadRoot() throws IOException {
         RowPage root = loadedRoot;
         if (root == null) {
             byte[] footer = file.readBlock(stored.getFile().getByteCount() - FOOTER_BYTES, FOOTER_BYTES);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable hash index that says which of some consecutive runs have a key. An entry is 40 bits of the key's hash, followed by a
@@ -114,6 +115,20 @@ final class RunIndex {
 
     /** Returns the entries with {@code hash}, oldest run first. */
     long[] findEntries(long hash) throws IOException {
+        byte[] filterBlock = probeFilter(hash);
+        return filterBlock == null
+                ? NO_ENTRIES
+                : selectEntries(entryFile.readBlock(filterBlock, RowFile.CHECKSUM_BYTES), hash);
+    }
+
+    /** Loads the filter of {@code hash} into the processor's cache. The result has no meaning. */
+    long touchFilter(long hash) {
+        return RowFile.touchBytes(
+                filter, getBucket(createEntry(hash, 0), bucketCount) * FILTER_BLOCK_BYTES, FILTER_BLOCK_BYTES);
+    }
+
+    /** Returns the filter's block, which begins with the pointer to the bucket, or null if no entry has {@code hash}. */
+    byte @Nullable [] probeFilter(long hash) {
         long target = createEntry(hash, 0);
         byte[] filterBlock = readFilterBlock(getBucket(target, bucketCount));
         long state = target >>> RUN_NUMBER_BITS;
@@ -121,11 +136,16 @@ final class RunIndex {
             state *= GOLDEN_RATIO;
             int bit = getFilterBit(state);
             if ((filterBlock[FILTER_START + (bit >>> 3)] & (1 << (bit & 7))) == 0) {
-                return NO_ENTRIES;
+                return null;
             }
         }
+        return filterBlock;
+    }
+
+    /** Returns those in the verified bucket {@code entries} that have {@code hash}, oldest run first. */
+    static long[] selectEntries(byte[] entries, long hash) {
+        long target = createEntry(hash, 0);
         LongArrayList matches = new LongArrayList(2);
-        byte[] entries = entryFile.readBlock(filterBlock, RowFile.CHECKSUM_BYTES);
         for (int offset = RowFile.CHECKSUM_BYTES; offset < entries.length; offset += Long.BYTES) {
             long entry = BigEndian.readLong(entries, offset);
             if ((entry & ~RUN_NUMBER_MASK) == target) {

@@ -101,6 +101,13 @@ class RowFileStoreTest {
                         .isEqualTo(rows.get(index).value());
                 assertThat(store.get(encode("p" + (index * 2 + 1)))).isNull();
             }
+            List<byte[]> values = store.getAll(IntStream.range(0, 2 * rows.size())
+                    .mapToObj(index -> encode("p" + index))
+                    .toList());
+            for (int index = 0; index < values.size(); index++) {
+                assertThat(values.get(index))
+                        .isEqualTo(index % 2 == 0 ? rows.get(index / 2).value() : null);
+            }
             assertThat(store.scan(encode("p"), encode("q"), Integer.MAX_VALUE)).hasSameSizeAs(rows);
         }
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,12 @@ final class RowModel {
     void assertMatches(KeyValueStore store) {
         for (String key : keys) {
             assertThat(decodeValue(store.get(encode(key)))).isEqualTo(rows.get(key));
+        }
+        for (List<String> table : keys.stream()
+                .collect(Collectors.groupingBy(key -> key.charAt(0)))
+                .values()) {
+            assertThat(Lists.transform(store.getAll(Lists.transform(table, RowModel::encode)), RowModel::decodeValue))
+                    .isEqualTo(Lists.transform(table, rows::get));
         }
         try (KeyValueStore.Snapshot snapshot = store.createSnapshot()) {
             assertThat(readAllRows(snapshot)).containsExactlyElementsOf(rows.entrySet());

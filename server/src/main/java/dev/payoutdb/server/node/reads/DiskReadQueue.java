@@ -30,12 +30,16 @@ final class DiskReadQueue {
         this.state = state;
     }
 
+    /** Cached rows count as prefetched from then on. */
     boolean needsPrefetch(PendingRead read) {
-        return !read.isPrefetched
-                && state.getApplied().getPosition() >= environment.getSetting(Setting.PREFETCH_MIN_POSITIONS)
-                && state.findPrefetcher()
-                        .filter(prefetcher -> prefetcher.mayReadDisk(read.query))
-                        .isPresent();
+        if (read.isPrefetched
+                || state.getApplied().getPosition() < environment.getSetting(Setting.PREFETCH_MIN_POSITIONS)) {
+            return false;
+        }
+        read.isPrefetched = state.findPrefetcher()
+                .filter(prefetcher -> prefetcher.mayReadDisk(read.query))
+                .isEmpty();
+        return !read.isPrefetched;
     }
 
     /** Queues {@code read} for {@link #startTasks}, and returns false if the queue is full. */

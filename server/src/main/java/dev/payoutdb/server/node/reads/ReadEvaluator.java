@@ -14,6 +14,8 @@ import dev.payoutdb.server.node.state.ShownPayout;
 import dev.payoutdb.server.node.state.StateView;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,24 @@ final class ReadEvaluator {
     /** Returns whether {@link #evaluate} would return null, without reading any row. */
     boolean shouldWait(PendingRead read, long nowNanos) {
         return selectVerdict(read, checkToken(read), nowNanos) == Verdict.WAIT;
+    }
+
+    /** Runs {@code task} with the first rows of those {@code reads} that need not wait. */
+    void runWithRows(List<PendingRead> reads, long nowNanos, Runnable task) {
+        List<String> claimKeys = new ArrayList<>();
+        List<String> payoutKeys = new ArrayList<>();
+        List<String> accountIds = new ArrayList<>();
+        for (PendingRead read : reads) {
+            if (!shouldWait(read, nowNanos)) {
+                switch (read.query.getKind()) {
+                    case CLAIM -> claimKeys.add(read.query.getIdempotencyKey());
+                    case PAYOUT -> payoutKeys.add(read.query.getIdempotencyKey());
+                    case ACCOUNT -> accountIds.add(read.query.getAccountId());
+                    case ACCOUNT_PAYOUTS, TOKEN_ONLY, UNRECOGNIZED -> {}
+                }
+            }
+        }
+        state.runWithRows(claimKeys, payoutKeys, accountIds, task);
     }
 
     /** Starts what a waiting {@code read} waits for. */

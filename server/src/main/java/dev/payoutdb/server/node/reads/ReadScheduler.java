@@ -8,6 +8,7 @@ import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.state.store.RowTable;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class ReadScheduler {
     private static final long BUSY_SHARE_DIVISOR = 4;
     /** Bounds the size of a reply. */
     private static final int REPLY_ROW_COUNT = 256;
+
+    /** Fewer reads gain nothing from a batched lookup of their rows. */
+    private static final int MIN_BATCHED_COUNT = 4;
 
     private static final int MAX_QUEUED_COUNT = 20_000;
     private static final int MAX_WAITING_COUNT = 10_000;
@@ -60,6 +64,7 @@ final class ReadScheduler {
     private final Counter expiredCounter;
     private long lastEmptyNanos;
     private long sliceEndNanos;
+    private int unflushedRowCount;
     private final CoalescingTimer sliceTimer;
     private final CoalescingTimer wakeTimer;
     private final CoalescingTimer waitCheckTimer;
@@ -175,16 +180,39 @@ final class ReadScheduler {
     }
 
     private void runReads(long startNanos, long sliceNanos) {
-        int rowCount = 0;
+        unflushedRowCount = 0;
         for (long nowNanos = startNanos;
                 !queue.isEmpty() && nowNanos - startNanos < sliceNanos;
                 nowNanos = loop.nanoTime()) {
+            int groupSize = Math.min(queue.size(), RowTable.LOOKUP_GROUP_SIZE);
+            Runnable runGroup = () -> runGroup(groupSize, startNanos, sliceNanos);
+            if (groupSize < MIN_BATCHED_COUNT) {
+                runGroup.run();
+            } else {
+                evaluator.runWithRows(
+                        queue.stream()
+                                .limit(groupSize)
+                                .filter(read -> !diskReads.needsPrefetch(read))
+                                .toList(),
+                        nowNanos,
+                        runGroup);
+            }
+        }
+    }
+
+    /** Runs the first of the next {@code groupSize} reads, and the others until the slice ends. */
+    private void runGroup(int groupSize, long startNanos, long sliceNanos) {
+        for (int index = 0; index < groupSize; index++) {
+            long nowNanos = loop.nanoTime();
+            if (index > 0 && nowNanos - startNanos >= sliceNanos) {
+                return;
+            }
             PendingRead read = queue.removeFirst();
-            rowCount += runRead(read, nowNanos);
+            unflushedRowCount += runRead(read, nowNanos);
             read.finishRun();
-            if (rowCount >= REPLY_ROW_COUNT) {
+            if (unflushedRowCount >= REPLY_ROW_COUNT) {
                 replies.flush();
-                rowCount = 0;
+                unflushedRowCount = 0;
             }
         }
     }

@@ -52,6 +52,14 @@ public final class ReadAhead {
         load.start(loop, onLoaded);
     }
 
+    /** Reads the rows of {@code keys} on the event loop. */
+    void readNow(RowTable<?, ?> table, List<String> keys) {
+        if (keys.size() > 1) {
+            loads.add(table.createLoad(keys));
+            loads.getLast().readNow();
+        }
+    }
+
     public void release() {
 
         loads.forEach(RowTable.Load::release);

@@ -308,6 +308,18 @@ public final class ShardState implements StateView {
     }
 
     @Override
+    public void runWithRows(List<String> claimKeys, List<String> payoutKeys, List<String> accountIds, Runnable task) {
+        ReadAhead rows = new ReadAhead();
+        if (!reloading) {
+            rows.readNow(tables.claims, claimKeys);
+            rows.readNow(tables.payouts, payoutKeys);
+            rows.readNow(tables.accounts, accountIds);
+        }
+        task.run();
+        rows.release();
+    }
+
+    @Override
     public Optional<QueryPrefetcher> findPrefetcher() {
         return Optional.of(new QueryPrefetcher(this, store));
     }

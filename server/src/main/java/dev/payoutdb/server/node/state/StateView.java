@@ -67,6 +67,11 @@ public interface StateView {
         onLoaded.accept(() -> {});
     }
 
+    /** Runs {@code task} after one batched lookup of the rows that it will read. This changes no result of any method. */
+    default void runWithRows(List<String> claimKeys, List<String> payoutKeys, List<String> accountIds, Runnable task) {
+        task.run();
+    }
+
     /** Returns the prefetcher, unless the state has no disk. */
     default Optional<QueryPrefetcher> findPrefetcher() {
         return Optional.empty();

@@ -4,6 +4,7 @@ import static dev.payoutdb.server.node.state.store.RowGeneration.NO_ENTRY;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -110,20 +111,33 @@ public final class RowTable<M, I> implements WriteBackTable {
                 return;
             }
             loop.executeBlocking(() -> read(rows), () -> {
-                slots.subList(0, readCount).forEach(slot -> slot.isLoaded = true);
+                publishRows();
                 onLoaded.accept(rows);
             });
         }
 
+        /** Reads the rows on the event loop, which is faster than one lookup after the other. */
+        public void readNow() {
+            read(new ArrayList<>(keys.size()));
+            publishRows();
+        }
+
+        private void publishRows() {
+            slots.subList(0, readCount).forEach(slot -> slot.isLoaded = true);
+        }
+
         private void read(List<I> rows) {
             try {
-                for (long byteCount = 0; readCount < keys.size() && byteCount < MAX_LOAD_BYTES; readCount++) {
-                    byte[] encoded = store.get(encodeKey(keys.get(readCount)));
-                    if (encoded != null) {
-                        I row = codec.decoder().apply(encoded);
-                        slots.get(readCount).row = row;
-                        rows.add(row);
-                        byteCount += encoded.length;
+                for (long byteCount = 0; readCount < keys.size() && byteCount < MAX_LOAD_BYTES; ) {
+                    List<String> group = keys.subList(readCount, Math.min(keys.size(), readCount + LOOKUP_GROUP_SIZE));
+                    for (byte[] encoded : store.getAll(Lists.transform(group, RowTable.this::encodeKey))) {
+                        if (encoded != null) {
+                            I row = codec.decoder().apply(encoded);
+                            slots.get(readCount).row = row;
+                            rows.add(row);
+                            byteCount += encoded.length;
+                        }
+                        readCount++;
                     }
                 }
             } catch (DamagedStoreException _) {
@@ -138,6 +152,9 @@ public final class RowTable<M, I> implements WriteBackTable {
             }
         }
     }
+
+    /** The blocks of this many lookups fit a core's second-level cache. */
+    public static final int LOOKUP_GROUP_SIZE = 32;
 
     private static final int SAMPLE_INTERVAL = 16;
 
