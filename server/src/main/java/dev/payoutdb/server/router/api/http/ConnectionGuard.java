@@ -4,8 +4,10 @@ import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,6 +33,12 @@ public final class ConnectionGuard {
 
     public void accept(HttpConnection connection) {
         openConnections.add(connection);
+        // Replies that leave together wake a client's thread once. See journal/router-wake-ups.md.
+        ((ConnectionBase) connection)
+                .channelHandlerContext()
+                .pipeline()
+                .addFirst(new FlushConsolidationHandler(
+                        FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
         if (draining) {
             ConnectionDrain.install(connection);
         }
