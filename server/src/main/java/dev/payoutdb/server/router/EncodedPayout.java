@@ -156,7 +156,7 @@ public final class EncodedPayout {
                 readDestination(input);
             } else {
                 reference = fieldNumber == PayoutRequest.REFERENCE_FIELD_NUMBER ? readText(input) : null;
-                hasOtherOptionalFields = reference == null || !input.isAtEnd();
+                hasOtherOptionalFields |= reference == null || !input.isAtEnd();
                 input.skipRawBytes(input.getBytesUntilLimit());
                 optionalFieldsOffset = offset;
                 optionalFieldsLength = input.getTotalBytesRead() - offset;
@@ -172,7 +172,10 @@ public final class EncodedPayout {
                 case Destination.ROUTING_NUMBER_FIELD_NUMBER -> routingNumber = readText(input);
                 case Destination.ACCOUNT_NUMBER_FIELD_NUMBER -> accountNumber = readText(input);
                 case Destination.HOLDER_NAME_FIELD_NUMBER -> holderName = readText(input);
-                default -> input.skipField(tag);
+                default -> {
+                    hasOtherOptionalFields = true;
+                    input.skipField(tag);
+                }
             }
         }
         input.popLimit(outerLimit);

@@ -12,13 +12,14 @@ import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.Destination;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankProvider;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the plain entries of a bank's reply straight into their serialized form, in a third of the time that {@link ProviderJson}
- * takes. An entry is plain if it is paid, has each field of a payment once and no unknown one, and needs no unescaping or
+ * takes. An entry is plain if it is paid or submitted, has each field of a payment once and no unknown one, and needs no unescaping or
  * normalization. This class decides nothing about any other entry. See journal/plain-json.md.
  */
 final class PlainReceiptReader {
@@ -35,6 +36,8 @@ final class PlainReceiptReader {
     private static final int ORIGIN = 9;
     private static final int RECEIPT_ID = 10;
     private static final int RESULT = 11;
+    private static final int TRACE_NUMBER = 12;
+    private static final int SETTLEMENT_DATE = 13;
 
     private static final byte[][] NAMES = Stream.of(
                     "idempotency_key",
@@ -49,6 +52,8 @@ final class PlainReceiptReader {
                     OriginTag.JSON_FIELD,
                     "receipt_id",
                     "result",
+                    "trace_number",
+                    "settlement_date",
                     "received_at")
             .map(name -> ('"' + name + '"').getBytes(US_ASCII))
             .toArray(byte[][]::new);
@@ -60,6 +65,7 @@ final class PlainReceiptReader {
     private static final int UNICODE_FIELDS = 1 << HOLDER_NAME | 1 << REFERENCE;
 
     private static final byte[] PAID = "paid".getBytes(US_ASCII);
+    private static final byte[] SUBMITTED = "submitted".getBytes(US_ASCII);
     private static final int MAX_AMOUNT_DIGITS = 18;
     private static final int MAX_ORIGIN_BYTES = 36;
     private static final int MAX_TEXT_BYTES = 1_000;
@@ -115,7 +121,7 @@ final class PlainReceiptReader {
         presentFields = 0;
         if (!readObject(ENTRY_FIELDS)
                 || (presentFields & REQUIRED_FIELDS) != REQUIRED_FIELDS
-                || !Arrays.equals(json, offsets[RESULT], offsets[RESULT] + lengths[RESULT], PAID, 0, PAID.length)
+                || !(hasResult(PAID) || hasResult(SUBMITTED))
                 || lengths[KEY] > PayoutValidator.MAX_KEY_LENGTH
                 || lengths[ACCOUNT_ID] > PayoutValidator.MAX_ACCOUNT_ID_LENGTH
                 || (hasField(ORIGIN) && lengths[ORIGIN] > MAX_ORIGIN_BYTES)
@@ -124,7 +130,11 @@ final class PlainReceiptReader {
                 || !isNormalized(ACCOUNT_NUMBER)) {
             return null;
         }
-        return createReceipt();
+        return BankProvider.addTrace(createReceipt(), getString(TRACE_NUMBER), getString(SETTLEMENT_DATE));
+    }
+
+    private boolean hasResult(byte[] result) {
+        return Arrays.equals(json, offsets[RESULT], offsets[RESULT] + lengths[RESULT], result, 0, result.length);
     }
 
     private boolean hasField(int field) {
@@ -233,7 +243,8 @@ final class PlainReceiptReader {
             writeText(PayoutRequest.REFERENCE_FIELD_NUMBER, REFERENCE);
         }
         return Receipt.newBuilder()
-                .setOrigin(hasField(ORIGIN) ? getString(ORIGIN) : "")
+                .setOrigin(getString(ORIGIN))
+                .setSubmitted(hasResult(SUBMITTED))
                 .setIdempotencyKey(getString(KEY))
                 .setReceiptId(getString(RECEIPT_ID))
                 .setRequestHash(RequestHash.compute(message, messageLength))
@@ -275,6 +286,6 @@ final class PlainReceiptReader {
     }
 
     private String getString(int field) {
-        return new String(json, offsets[field], lengths[field], ISO_8859_1);
+        return hasField(field) ? new String(json, offsets[field], lengths[field], ISO_8859_1) : "";
     }
 }

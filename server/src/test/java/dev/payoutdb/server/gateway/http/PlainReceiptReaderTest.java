@@ -122,9 +122,11 @@ class PlainReceiptReaderTest {
                                 formatText("account_number", "DE" + random.nextInt(1_000_000)),
                                 formatText("holder_name", "Zoë ".repeat(random.nextInt(1, 30))))))),
                 formatText("receipt_id", "r" + random.nextInt()),
-                formatText("result", "paid")));
+                formatText("result", random.nextBoolean() ? "paid" : "submitted")));
         Stream.of(
                         formatText("reference", "Wage 𝟚"),
+                        formatText("trace_number", "091000010000001"),
+                        formatText("settlement_date", "2027-01-04"),
                         formatText("received_at", "2027-01-01T00:00:00Z"),
                         formatText("payoutdb_origin", "0f".repeat(18)))
                 .filter(_ -> random.nextBoolean())
