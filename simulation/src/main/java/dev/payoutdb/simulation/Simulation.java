@@ -398,13 +398,15 @@ public final class Simulation {
         stall.remove();
         cluster.runFor(random.nextLong(3_000));
         for (int shard : cluster.getShards()) {
-            List<Machine> candidates =
-                    cluster.getNodes(shard).stream().filter(Machine::isRunning).toList();
+            // A node that returns meanwhile may have the longest log, and the refusal then names it as the target.
             repeatUntil(
                     "a forced epoch starts",
                     () -> findForcedLedger(shard).isPresent(),
                     () -> operator.forceFailoverAsAdvised(
-                            random.drawElement(candidates), ClusterConfig.SPARE_WITNESS_GROUP));
+                            random.drawElement(cluster.getNodes(shard).stream()
+                                    .filter(Machine::isRunning)
+                                    .toList()),
+                            ClusterConfig.SPARE_WITNESS_GROUP));
         }
         if (random.nextBoolean()) {
             runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS));

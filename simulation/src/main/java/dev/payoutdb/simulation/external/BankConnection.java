@@ -60,12 +60,16 @@ final class BankConnection implements BankProvider {
         List<PayoutRequest> payouts = bodies.stream()
                 .map(body -> Protos.parse(PayoutRequest.parser(), body))
                 .toList();
+        long deadlineWallClockMs = loop.currentTimeMillis() + Math.ceilDiv(deadlineNanos - loop.nanoTime(), 1_000_000);
         // A real adapter writes on its own thread, so a crash or a pause can come before the first byte.
         world.scheduler()
                 .scheduleNanos(
                         world.random().nextLong(MAX_QUEUE_NANOS),
                         () -> loop.runTask(() -> {
-                            if (!isReady() || bank.isHanging() || loop.nanoTime() - deadlineNanos > 0) {
+                            if (!isReady()
+                                    || bank.isHanging()
+                                    || loop.nanoTime() - deadlineNanos > 0
+                                    || loop.currentTimeMillis() > deadlineWallClockMs) {
                                 world.trace().countPath("bank.not-written");
                                 onResult.accept(new SubmitResult.NotWritten("no connection before the deadline"));
                             } else {

@@ -68,6 +68,11 @@ public final class BankIncidents {
             return List.of();
         }
         ShardState state = cluster.getPrimary(shard).getNode().getState();
+        // A primary that has just restarted answers no read before it has applied its log.
+        if (state.getApplied().getPosition()
+                < cluster.getMonitor().getHistory(shard).getCommittedPosition()) {
+            return List.of();
+        }
         return state.scanPending(0, MAX_MANUAL_PAYMENTS).stream()
                 .map(entry -> state.getPayout(entry.idempotencyKey()))
                 .filter(payout -> payout.getState() == PayoutState.PENDING
@@ -100,6 +105,8 @@ public final class BankIncidents {
                         .allMatch(identity -> namesAccount
                                 ? !identity.getBankAccountId().isEmpty()
                                 : identity.getAnchorsCount() > 0));
+        // A batch that was handed over before has the earlier identity.
+        cluster.runFor(2 * cluster.getTopology().getSetting(Setting.SEND_DEADLINE_MS));
         boolean followsOutage = random.nextBoolean();
         if (followsOutage) {
             setBankConnected(false);
