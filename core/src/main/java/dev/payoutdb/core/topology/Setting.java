@@ -71,6 +71,8 @@ public enum Setting {
     WRITE_TIMEOUT_MS(10_000, 1, 50_000),
     /** Whether a primary in another site than the router claims the keys of its payouts. See journal/write-relays.md. */
     DELEGATED_CLAIMS_ENABLED(1, 0, 1),
+    /** The imaginary payouts with which a standby gets its code compiled. 0 saves that CPU time. See journal/apply-warm-up.md. */
+    STANDBY_WARM_UP_PAYOUTS(64_000, 0, 10_000_000),
     /** The requests with which a starting router gets its code compiled. 0 saves that CPU time. See journal/warm-up.md. */
     ROUTER_WARM_UP_REQUESTS(50_000, 0, 1_000_000),
     /** How long a starting router waits for its warm-up before it listens. */

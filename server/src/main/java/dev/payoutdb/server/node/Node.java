@@ -480,6 +480,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
         return status.build();
     }
 
+    /** Returns whether this is the standby, and neither a failover nor a reload has begun. */
+    public boolean isIdleStandby() {
+        return getRole() == NodeStatus.Role.STANDBY && !context.stateMachine().isInFailover();
+    }
+
     private NodeStatus.Role getRole() {
         if (!(role instanceof Follower)) {
             return isPrimary() ? NodeStatus.Role.PRIMARY : NodeStatus.Role.CANDIDATE;

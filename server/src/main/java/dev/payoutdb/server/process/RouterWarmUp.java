@@ -91,7 +91,7 @@ final class RouterWarmUp {
                 thread, Duration.ofMillis(topology.getSetting(Setting.ROUTER_WARM_UP_WAIT_MS)));
     }
 
-    private static boolean hasOptimizingCompiler() {
+    static boolean hasOptimizingCompiler() {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         return jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
     }

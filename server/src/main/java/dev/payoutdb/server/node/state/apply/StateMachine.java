@@ -242,7 +242,7 @@ public final class StateMachine {
         promotionExpectedUntilMs = environment.loop().monotonicMillis() + PROMOTION_WINDOW_MS;
     }
 
-    private boolean isInFailover() {
+    public boolean isInFailover() {
         return !state.permits(ShardOperation.READ_ROWS)
                 || environment.loop().monotonicMillis() < promotionExpectedUntilMs;
     }

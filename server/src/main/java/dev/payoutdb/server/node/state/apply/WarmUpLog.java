@@ -1,0 +1,158 @@
+package dev.payoutdb.server.node.state.apply;
+
+import com.google.protobuf.ByteString;
+import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.BodyList;
+import dev.payoutdb.core.proto.KeyClaim;
+import dev.payoutdb.core.proto.LedgerUpdate.Step;
+import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.OutboxBatch;
+import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.server.node.state.ShardState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * The log of an imaginary shard. The JVM discards compiled code at the first branch that it has never seen, so this log has each
+ * common case: new and known accounts, pay runs, declined payouts, abandoned batches, and receipts that come late.
+ */
+final class WarmUpLog {
+    private static final int MAX_GROUP_SIZE_BITS = 8;
+    private static final int ACCOUNT_COUNT = 20_000;
+    private static final int OPEN_BATCH_COUNT = 30;
+    private static final List<String> CURRENCIES = List.of("USD", "USD", "USD", "EUR", "JPY");
+    private static final ByteString HASH = ByteString.copyFrom(new byte[17]);
+    private static final ByteString BODY = ByteString.copyFrom(new byte[130]);
+
+    private record OpenBatch(long position, List<String> keys) {}
+
+    private final RandomGenerator random;
+    private final RecordList.Builder records = RecordList.newBuilder();
+    private final BodyList.Builder bodies = BodyList.newBuilder();
+    private final Deque<LogChunk> chunks = new ArrayDeque<>();
+    private final Deque<OpenBatch> openBatches = new ArrayDeque<>();
+    private long nextPosition = 1;
+    private int remainingPayoutCount;
+
+    WarmUpLog(RandomGenerator random, int payoutCount) {
+        this.random = random;
+        remainingPayoutCount = payoutCount;
+        records.addRecordsBuilder()
+                .getEpochStartBuilder()
+                .setCause(PromotionCause.NEW_CLUSTER)
+                .setRulesVersion(ShardState.RULES_VERSION)
+                .getHistoryBuilder()
+                .setId(2);
+        closeChunk();
+        for (Step step : List.of(Step.PROMOTED, Step.RECONCILED, Step.SIGNED_OFF)) {
+            records.addRecordsBuilder()
+                    .getLedgerUpdateBuilder()
+                    .setLedgerEpoch(1)
+                    .setStep(step);
+        }
+        closeChunk();
+    }
+
+    /** Returns the next chunks, up to the one that reaches {@code maxBytes}, and none only at the end. */
+    List<LogChunk> readChunks(int maxBytes) {
+        List<LogChunk> page = new ArrayList<>();
+        for (int byteCount = 0; byteCount < maxBytes && hasChunks(); ) {
+            if (chunks.isEmpty()) {
+                addChunks();
+            }
+            page.add(chunks.removeFirst());
+            byteCount += page.getLast().getSerializedSize();
+        }
+        return page;
+    }
+
+    /** Returns whether {@code position} is the log's last. */
+    boolean endsAt(long position) {
+        return !hasChunks() && position == nextPosition - 1;
+    }
+
+    private boolean hasChunks() {
+        return !chunks.isEmpty() || remainingPayoutCount > 0 || !openBatches.isEmpty();
+    }
+
+    private void addChunks() {
+        if (remainingPayoutCount > 0) {
+            int payoutCount =
+                    Math.min(remainingPayoutCount, 1 + random.nextInt(1 << random.nextInt(MAX_GROUP_SIZE_BITS)));
+            remainingPayoutCount -= payoutCount;
+            addBatch(addPayouts(payoutCount));
+        }
+        if (openBatches.size() > OPEN_BATCH_COUNT || remainingPayoutCount == 0) {
+            addOutcome(random.nextBoolean() ? openBatches.removeFirst() : openBatches.removeLast());
+        }
+        closeChunk();
+    }
+
+    private List<String> addPayouts(int payoutCount) {
+        String payRunId = random.nextBoolean() ? "" : "run-" + random.nextInt(100);
+        List<String> keys = new ArrayList<>();
+        while (keys.size() < payoutCount) {
+            String key = new UUID(random.nextLong(), random.nextLong()).toString();
+            String accountId = "worker-" + random.nextInt(ACCOUNT_COUNT);
+            keys.add(key);
+            records.addRecordsBuilder()
+                    .setClaim(KeyClaim.newBuilder().setIdempotencyKey(key).setAccountId(accountId));
+            records.addRecordsBuilder()
+                    .setPayout(PayoutEvidence.newBuilder()
+                            .setIdempotencyKey(key)
+                            .setAccountId(accountId)
+                            .setAmountMinor(random.nextLong(1, 1_000_000))
+                            .setCurrency(CURRENCIES.get(random.nextInt(CURRENCIES.size())))
+                            .setRequestHash(HASH)
+                            .setPaymentHash(HASH)
+                            .setPayRunId(payRunId)
+                            .setSubmittedBy("client")
+                            .setSubmissionId(random.nextLong()));
+            bodies.addBodies(BODY);
+        }
+        closeChunk();
+        return keys;
+    }
+
+    private void addBatch(List<String> keys) {
+        openBatches.add(new OpenBatch(nextPosition + records.getRecordsCount(), keys));
+        records.addRecordsBuilder()
+                .setBatch(OutboxBatch.newBuilder().setGateway("gateway").addAllIdempotencyKeys(keys));
+    }
+
+    private void addOutcome(OpenBatch batch) {
+        BatchOutcome.Builder outcome = BatchOutcome.newBuilder().setBatchPosition(batch.position());
+        if (random.nextInt(20) == 0) {
+            records.addRecordsBuilder().setOutcome(outcome.setDisposition(BatchOutcome.Disposition.ABANDONED));
+            addBatch(batch.keys());
+            return;
+        }
+        for (String key : batch.keys()) {
+            outcome.addReceiptsBuilder()
+                    .setIdempotencyKey(key)
+                    .setReceiptId("receipt-" + random.nextInt())
+                    .setDeclined(random.nextInt(100) == 0);
+        }
+        records.addRecordsBuilder().setOutcome(outcome.setDisposition(BatchOutcome.Disposition.CLOSED));
+    }
+
+    private void closeChunk() {
+        chunks.add(LogChunk.newBuilder()
+                .setEpoch(1)
+                .setFirstPosition(nextPosition)
+                .setRecordCount(records.getRecordsCount())
+                .setTimestampMs(nextPosition)
+                .setEvidence(records.build().toByteString())
+                .setBodies(bodies.build().toByteString())
+                .build());
+        nextPosition += records.getRecordsCount();
+        records.clear();
+        bodies.clear();
+    }
+}
