@@ -10,9 +10,13 @@ import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Node} on its journal and its state. */
 final class NodeService implements Service {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeService.class);
+
     /** Leaves the CPU to a starting node's own work, and to that of other processes on its machine. */
     private static final long WARM_UP_DELAY_MS = 8_000;
 
@@ -37,7 +41,7 @@ final class NodeService implements Service {
                     environment,
                     environment.getSetting(Setting.STANDBY_WARM_UP_PAYOUTS),
                     node::isIdleStandby,
-                    () -> {});
+                    count -> LOG.info("Warmed up with payout_count={} in memory", count));
             environment.loop().schedule(WARM_UP_DELAY_MS, warmUp::startRound);
         }
     }

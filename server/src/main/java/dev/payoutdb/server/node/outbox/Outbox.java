@@ -28,6 +28,7 @@ import dev.payoutdb.server.node.state.OriginRules;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
 import java.util.function.Supplier;
@@ -167,7 +168,7 @@ public final class Outbox implements StateListener {
     }
 
     @Override
-    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {
         outageGuard.recordSubmissions(sizeLimit.isFailing());
         if (outcome.getReceiptsCount() > 0) {
             recordAcceptance();

@@ -5,10 +5,10 @@ import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.protocol.ReceiptDigest;
 import java.util.ArrayList;
@@ -59,22 +59,22 @@ final class SettledBatches implements StateListener {
     }
 
     @Override
-    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {
         if (outcome.getBatchPosition() <= floorPosition.getAsLong()
                 || batchesByPosition.size() >= ReceiptDigest.MAX_BATCH_COUNT) {
             coveredAfterPosition = Math.max(coveredAfterPosition, outcome.getBatchPosition());
         } else {
             batchesByPosition.put(
                     outcome.getBatchPosition(),
-                    new SettledBatch(batch.getGateway().intern(), prepareDigest(outcome.getReceiptsList())));
+                    new SettledBatch(batch.getGateway().intern(), prepareDigest(outcome.getReceiptsList(), answered)));
         }
     }
 
     /** Leaves the hashing to another thread, because applying the gap is a crash's critical path. */
-    private Supplier<OptionalLong> prepareDigest(List<Receipt> results) {
+    private Supplier<OptionalLong> prepareDigest(List<Receipt> results, List<PayoutRow> rows) {
         List<SettledPayout> payouts = new ArrayList<>(results.size());
         for (Receipt result : results) {
-            StoredPayoutOrBuilder row = state.getPayoutView(result.getIdempotencyKey());
+            PayoutRow row = rows.get(payouts.size());
             // The bank's log may have shown the result before the batch was closed.
             boolean isDeclined = !result.getSubmitted() && PayoutRules.isDeclinedOnArrival(row);
             payouts.add(new SettledPayout(row.getEvidence(), row.getReceiptId(), isDeclined, result.getSubmitted()));

@@ -3,6 +3,8 @@ package dev.payoutdb.server.node.shard;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
+import java.util.List;
 
 /** Counts the work of a node that the number of its log records does not show: deliveries and reads. */
 public final class LoadCounter implements StateListener {
@@ -16,7 +18,7 @@ public final class LoadCounter implements StateListener {
     }
 
     @Override
-    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {
         deliveryCount += batch.getIdempotencyKeysCount();
     }
 

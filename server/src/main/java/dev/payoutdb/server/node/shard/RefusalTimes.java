@@ -5,7 +5,9 @@ import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -50,7 +52,7 @@ public final class RefusalTimes implements StateListener {
     }
 
     @Override
-    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {
+    public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {
         if (!seenAtMsByBatchPosition.isEmpty()) {
             seenAtMsByBatchPosition.remove(outcome.getBatchPosition());
             if (outcome.getReceiptsCount() > 0) {

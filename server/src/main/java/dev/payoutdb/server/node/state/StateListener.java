@@ -3,14 +3,17 @@ package dev.payoutdb.server.node.state;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.StoredBatch;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
+import java.util.List;
 
 /** Observes changes of the applied state. */
 public interface StateListener {
     /** The open batch at {@code position} was refused, or became overdue. */
     default void onBatchUpdated(long position, StoredBatch batch) {}
 
-    /** The record at {@code position} closed {@code batch} with {@code outcome}, whose receipts are applied. */
-    default void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, long position) {}
+    /** The record at {@code position} closed {@code batch} with {@code outcome}, whose receipts are applied.
+     * {@code answered} has the row of each receipt, which must not be kept. */
+    default void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {}
 
     /** The applied position has advanced. Called after a run of records, when the state may be read. */
     default void onApplied() {}

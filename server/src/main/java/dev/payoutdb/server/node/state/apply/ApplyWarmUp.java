@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state.apply;
 
+import dev.payoutdb.core.proto.StateHeaderOrBuilder;
 import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.server.node.state.RowListener;
@@ -8,6 +9,7 @@ import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * Applies a {@link WarmUpLog} to a state of its own, so that the JVM compiles the code of a backlog before a failover needs it.
@@ -26,12 +28,14 @@ public final class ApplyWarmUp {
     private final EventLoop loop;
     private final Environment environment;
     private final BooleanSupplier isPermitted;
-    private final Runnable onFinished;
+    private final LongConsumer onFinished;
     private final SplittableRandom random = new SplittableRandom(1);
     private long remainingPayoutCount;
+    private long answeredCount;
 
-    /** It pauses while {@code isPermitted} is false. */
-    public ApplyWarmUp(Environment environment, long payoutCount, BooleanSupplier isPermitted, Runnable onFinished) {
+    /** It pauses while {@code isPermitted} is false. {@code onFinished} gets the number of payouts that have a receipt. */
+    public ApplyWarmUp(
+            Environment environment, long payoutCount, BooleanSupplier isPermitted, LongConsumer onFinished) {
         this.environment = environment;
         this.isPermitted = isPermitted;
         this.onFinished = onFinished;
@@ -41,7 +45,7 @@ public final class ApplyWarmUp {
 
     public void startRound() {
         if (remainingPayoutCount == 0) {
-            onFinished.run();
+            onFinished.accept(answeredCount);
         } else if (!isPermitted.getAsBoolean()) {
             loop.schedule(PAUSE_MS, this::startRound);
         } else {
@@ -65,6 +69,8 @@ public final class ApplyWarmUp {
 
         void takeTurn() {
             if (log.endsAt(state.getApplied().getPosition())) {
+                StateHeaderOrBuilder header = state.getHeader();
+                answeredCount += header.getPayoutCount() - header.getPendingCount() - header.getUncertainCount();
                 startRound();
             } else if (!isPermitted.getAsBoolean()) {
                 loop.schedule(PAUSE_MS, this::takeTurn);

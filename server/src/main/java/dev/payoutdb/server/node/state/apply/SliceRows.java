@@ -28,11 +28,17 @@ final class SliceRows {
             for (ParsedChunk.Entry entry : chunk.entries()) {
                 if (entry instanceof ParsedChunk.Payout payout) {
                     readOwners(payout.row().getEvidence());
-                } else if (readsPayouts && entry instanceof ParsedChunk.Other other) {
-                    addNamedKeys(other.record(), this::readPayout);
+                } else if (entry instanceof ParsedChunk.Claim claim) {
+                    cacheHashCode(claim.idempotencyKey());
+                } else if (entry instanceof ParsedChunk.Other other) {
+                    addNamedKeys(other.record(), readsPayouts ? this::readPayout : SliceRows::cacheHashCode);
                 }
             }
         }
+    }
+
+    private static void cacheHashCode(String key) {
+        var _ = key.hashCode();
     }
 
     private void readPayout(String key) {

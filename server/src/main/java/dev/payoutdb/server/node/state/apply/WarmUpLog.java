@@ -9,7 +9,9 @@ import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PromotionCause;
+import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.core.proto.RecorderId;
 import dev.payoutdb.server.node.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -123,7 +125,13 @@ final class WarmUpLog {
     private void addBatch(List<String> keys) {
         openBatches.add(new OpenBatch(nextPosition + records.getRecordsCount(), keys));
         records.addRecordsBuilder()
-                .setBatch(OutboxBatch.newBuilder().setGateway("gateway").addAllIdempotencyKeys(keys));
+                .setBatch(OutboxBatch.newBuilder()
+                        .setGateway("gateway")
+                        .setPull(PullId.newBuilder().setSequence(nextPosition))
+                        .setSendDeadlineMs(1)
+                        .setProvider("bank")
+                        .addRecorders(RecorderId.newBuilder().setName("witness"))
+                        .addAllIdempotencyKeys(keys));
     }
 
     private void addOutcome(OpenBatch batch) {

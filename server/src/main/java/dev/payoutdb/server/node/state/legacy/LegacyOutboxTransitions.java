@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.state.legacy;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.OutboxBatch;
@@ -9,8 +10,10 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the records that move a payout toward the bank: batches and their outcomes. */
@@ -79,13 +82,15 @@ final class LegacyOutboxTransitions {
             rows.getHeader().setFalseRefusalVersion(outcome.getFalseRefusalVersion());
         }
         long batchPosition = outcome.getBatchPosition();
+        List<PayoutRow> answered =
+                Lists.transform(outcome.getReceiptsList(), receipt -> state.getPayoutView(receipt.getIdempotencyKey()));
         switch (outcome.getDisposition()) {
             case RECEIPTS_ONLY -> {}
             case ABANDONED -> {
                 countRefusal(batchPosition, stamp);
-                rows.closeBatch(outcome, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
+                rows.closeBatch(outcome, answered, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
             }
-            case CLOSED -> rows.closeBatch(outcome, stamp).forEach(key -> markUncertain(key, stamp));
+            case CLOSED -> rows.closeBatch(outcome, answered, stamp).forEach(key -> markUncertain(key, stamp));
             case OVERDUE ->
                 rows.updateBatch(batchPosition, batch -> batch.setOverdue(true))
                         .forEach(key -> markUncertain(key, stamp));

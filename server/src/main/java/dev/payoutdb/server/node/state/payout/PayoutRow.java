@@ -256,6 +256,12 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         return !wasOpen;
     }
 
+    @Override
+    public boolean prepareReuse() {
+        isOpen = false;
+        return true;
+    }
+
     @SuppressWarnings("ReferenceEquality") // assignFields replaces an empty message with this one.
     public boolean hasRareFields() {
         return rareFields != NO_RARE_FIELDS;
@@ -286,7 +292,7 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
     public void deriveFields() {
         keyBytes = getKeyBytes();
         // A string keeps its hash code.
-        MemoryLoads.keepResult(getEvidence().getIdempotencyKey().hashCode());
+        var _ = getEvidence().getIdempotencyKey().hashCode();
     }
 
     /** {@linkplain MemoryLoads Touches} what the rules read of {@code rows}, and returns their accounts' IDs. */

@@ -1,5 +1,8 @@
 package dev.payoutdb.server.node.state.payout;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.lifecycle.WageStatus;
 import dev.payoutdb.core.payout.CancellationGroup;
@@ -10,7 +13,9 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.store.TotalSet;
-import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The properties of a payout's row on which the indexes, the counters and the totals depend. */
@@ -42,15 +47,13 @@ public record PayoutSummary(
             WageStatus.PAID,
             CancellationGroup.SUPERSEDED);
 
-    /** By the state's ordinal. */
-    private static final PayoutSummary[] ORDINARY_SUMMARIES = Arrays.stream(PayoutState.values())
-            .filter(state -> state != PayoutState.UNRECOGNIZED)
-            .map(state -> create(StoredPayout.newBuilder().setState(state)))
-            .toArray(PayoutSummary[]::new);
+    private static final Map<PayoutState, PayoutSummary> ORDINARY_SUMMARIES = new EnumMap<>(Maps.toMap(
+            EnumSet.complementOf(EnumSet.of(PayoutState.UNRECOGNIZED)),
+            state -> create(StoredPayout.newBuilder().setState(state))));
 
     /** Returns the summary that all rows in {@code state} share, unless they {@linkplain PayoutRow#hasRareFields have rare fields}. */
     static PayoutSummary getOrdinary(PayoutState state) {
-        return ORDINARY_SUMMARIES[state.ordinal()];
+        return requireNonNull(ORDINARY_SUMMARIES.get(state));
     }
 
     public static PayoutSummary create(StoredPayoutOrBuilder payout) {

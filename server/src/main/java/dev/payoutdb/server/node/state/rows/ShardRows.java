@@ -14,6 +14,7 @@ import dev.payoutdb.server.node.state.payout.PayoutSummary;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -24,6 +25,9 @@ import java.util.function.UnaryOperator;
  * <p>A parameter {@code current} must be the payout's present row. It is outdated after the call.
  */
 public interface ShardRows {
+    /** The payouts whose cache misses overlap. Their rows fit into the processor's nearest caches. */
+    int GROUP_SIZE = 64;
+
     /** The entry that a change gets in the change feed. */
     enum FeedEntry {
         NONE,
@@ -77,8 +81,8 @@ public interface ShardRows {
     /** Changes a batch if it is open, and returns its members. */
     List<String> updateBatch(long position, UnaryOperator<StoredBatch.Builder> change);
 
-    /** Removes an open batch, and returns its members. A second final outcome finds none. */
-    List<String> closeBatch(BatchOutcome outcome, RecordStamp stamp);
+    /** Removes an open batch, and returns its members. A second final outcome finds none. {@code answered} has the row of each receipt. */
+    List<String> closeBatch(BatchOutcome outcome, List<PayoutRow> answered, RecordStamp stamp);
 
     void insertAction(OperatorAction action, RecordStamp stamp);
 
@@ -88,9 +92,14 @@ public interface ShardRows {
     /** Ends a chunk. The caller must hold no mutable row. */
     void finishChunk();
 
-    /** Loads the payouts of {@code idempotencyKeys} into the processor's cache, as far as they are in memory. It changes nothing. */
-    void touchPayouts(List<String> idempotencyKeys, boolean touchesAccounts);
+    /**
+     * Calls {@code action} with the present row and the index of each of {@code idempotencyKeys}, in order. It is faster than single
+     * lookups. Later changes may miss a row that is kept beyond its call, and the caller must hold no other mutable row.
+     *
+     * @param changesAccounts whether {@code action} usually gives the payout a new version
+     */
+    void forEachPayout(List<String> idempotencyKeys, boolean changesAccounts, ObjIntConsumer<PayoutRow> action);
 
-    /** As {@link #touchPayouts}, for rows that are about to be inserted. */
+    /** Loads what inserting {@code payouts} reads into the processor's cache. It changes nothing. */
     void touchNewPayouts(List<PayoutRow> payouts);
 }

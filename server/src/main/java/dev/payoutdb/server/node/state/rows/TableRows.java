@@ -36,6 +36,7 @@ import dev.payoutdb.server.node.state.store.TotalSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 
 /** Writes rows to the tables of a key-value store. */
@@ -43,7 +44,7 @@ public final class TableRows implements ShardRows {
 
     private final ShardState state;
 
-    /** The rows that are unlikely to change again, and are packed at the end of the chunk. */
+    /** The rows that are unlikely to change again, and are packed as soon as no rule holds them. */
     private final List<PayoutEvidence> finishedPayouts = new ArrayList<>();
 
     public TableRows(ShardState state) {
@@ -111,7 +112,19 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public void touchPayouts(List<String> idempotencyKeys, boolean touchesAccounts) {
+    public void forEachPayout(List<String> idempotencyKeys, boolean changesAccounts, ObjIntConsumer<PayoutRow> action) {
+        for (int start = 0; start < idempotencyKeys.size(); start += GROUP_SIZE) {
+            List<String> keys = new ArrayList<>(
+                    idempotencyKeys.subList(start, Math.min(idempotencyKeys.size(), start + GROUP_SIZE)));
+            touchPayouts(keys, changesAccounts);
+            for (int index = 0; index < keys.size(); index++) {
+                action.accept(state.getPayoutView(keys.get(index)), start + index);
+            }
+            packFinishedRows();
+        }
+    }
+
+    private void touchPayouts(List<String> idempotencyKeys, boolean touchesAccounts) {
         List<PayoutRow> payouts = new ArrayList<>(idempotencyKeys.size());
         state.tables.payouts.touchRows(idempotencyKeys, payouts);
         List<String> accountIds = PayoutRow.touchRows(payouts);
@@ -133,6 +146,10 @@ public final class TableRows implements ShardRows {
 
     @Override
     public void finishChunk() {
+        packFinishedRows();
+    }
+
+    private void packFinishedRows() {
         for (PayoutEvidence evidence : finishedPayouts) {
             state.tables.payouts.pack(evidence.getIdempotencyKey());
             state.tables.accounts.pack(evidence.getAccountId());
@@ -324,7 +341,7 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public List<String> closeBatch(BatchOutcome outcome, RecordStamp stamp) {
+    public List<String> closeBatch(BatchOutcome outcome, List<PayoutRow> answered, RecordStamp stamp) {
         long batchPosition = outcome.getBatchPosition();
         StoredBatch batch = state.openBatches.remove(batchPosition);
         if (batch == null) {
@@ -332,7 +349,7 @@ public final class TableRows implements ShardRows {
         }
         state.tables.batches.delete(batchPosition);
         for (StateListener listener : state.getListeners()) {
-            listener.onBatchClosed(batch.getBatch(), outcome, stamp.position());
+            listener.onBatchClosed(batch.getBatch(), outcome, answered, stamp.position());
         }
         return batch.getBatch().getIdempotencyKeysList();
     }

@@ -65,6 +65,11 @@ public final class Account implements RowWriter.Encodable {
         MemoryLoads.keepResult(sum);
     }
 
+    @Override
+    public boolean prepareReuse() {
+        return true;
+    }
+
     public String getNewestKey() {
         return StateLayout.decodeString(newestKey);
     }

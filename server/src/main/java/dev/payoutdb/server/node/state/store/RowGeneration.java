@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state.store;
 
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ final class RowGeneration<M> {
 
     static int computeHash(String key) {
         long product = key.hashCode() * HASH_MULTIPLIER;
-        return (int) ((product ^ product >>> Integer.SIZE) * MIX_MULTIPLIER >>> Integer.SIZE);
+        return (int) (((product ^ (product >>> Integer.SIZE)) * MIX_MULTIPLIER) >>> Integer.SIZE);
     }
 
     void addRow(String key, M row) {
@@ -202,7 +203,7 @@ final class RowGeneration<M> {
     }
 
     /** Loads the first slots of some hashes into the processor's cache. */
-    void touchSlots(int[] keyHashes, int startIndex, int endIndex) {
+    private void touchSlots(int[] keyHashes, int startIndex, int endIndex) {
         long[] table = slots;
         long sum = 0;
         for (int index = startIndex; index < endIndex; index++) {
@@ -212,16 +213,18 @@ final class RowGeneration<M> {
     }
 
     /**
-     * Touches the entries of {@code keyHashes}, and adds their objects to {@code foundRows}. It compares no key, so one may be of
+     * Touches the entries of the first {@code hashCount} hashes, and adds their objects to {@code foundRows}. It compares no key, so one may be of
      * another key. It moves the hashes without an entry to the array's start, and returns their count.
      */
-    int touchEntries(int[] keyHashes, List<M> foundRows) {
+    @CanIgnoreReturnValue
+    int touchEntries(int[] keyHashes, int hashCount, List<M> foundRows) {
         updateIndex();
-        touchSlots(keyHashes, 0, keyHashes.length);
-        int[] entries = new int[keyHashes.length];
+        touchSlots(keyHashes, 0, hashCount);
+        int[] entries = new int[hashCount];
         int foundCount = 0;
         int missingCount = 0;
-        for (int hash : keyHashes) {
+        for (int index = 0; index < hashCount; index++) {
+            int hash = keyHashes[index];
             int entry = getEntry(slots[findSlotOfHash(hash)]);
             if (entry == NO_ENTRY) {
                 keyHashes[missingCount++] = hash;

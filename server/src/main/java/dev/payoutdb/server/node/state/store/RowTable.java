@@ -160,6 +160,9 @@ public final class RowTable<M, I> implements WriteBackTable {
 
     /** The event loop reads the rest of a larger load itself. */
     private static final int MAX_LOAD_BYTES = 2 << 20;
+    /** A frozen generation keeps so many of its objects until their first use. They are the payouts that await their receipts. */
+    private static final int MAX_KEPT_BYTES = 16 << 20;
+
     /** The heap that a packed row takes beside its bytes: its header and its index slots. */
     private static final int PACKED_ROW_OVERHEAD_BYTES = 48;
 
@@ -240,7 +243,8 @@ public final class RowTable<M, I> implements WriteBackTable {
         for (int index = 0; index < hashes.length; index++) {
             hashes[index] = RowGeneration.computeHash(keys.get(index));
         }
-        frozen.touchSlots(hashes, 0, open.touchEntries(hashes, rows));
+        int missingCount = open.touchEntries(hashes, hashes.length, rows);
+        frozen.touchEntries(hashes, missingCount, rows);
     }
 
     public Prefetch createPrefetch() {
@@ -256,9 +260,18 @@ public final class RowTable<M, I> implements WriteBackTable {
     }
 
     private @Nullable M findCleanView(String key, int openEntry) {
-        I newer = findInGenerations(key, openEntry);
-        if (newer != null) {
-            return thawRow(newer);
+        if (openEntry != NO_ENTRY) {
+            return thawRow(decodeRow(open.copyValue(openEntry)));
+        }
+        int entry = frozen.findEntry(key);
+        if (entry != NO_ENTRY) {
+            M kept = frozen.findRow(entry);
+            frozen.releaseRow(entry);
+            return kept != null ? kept : thawRow(decodeRow(frozen.copyValue(entry)));
+        }
+        I unencoded = frozenUnencoded.get(key);
+        if (unencoded != null) {
+            return thawRow(unencoded);
         }
         if (prefetch == null || !prefetch.hasCurrentRow(key)) {
             return thawRow(readStoredRow(key));
@@ -416,14 +429,19 @@ public final class RowTable<M, I> implements WriteBackTable {
     public Iterable<Mutation> freezeGeneration() {
         Map<String, I> generation = new HashMap<>();
         open.updateIndex();
+        long keptBytes = 0;
         for (int entry = 0; entry < open.getEntryCount(); entry++) {
             M row = open.findRow(entry);
-            if (row instanceof RowWriter.Encodable) {
+            if (row instanceof RowWriter.Encodable encodable) {
                 encodeEntry(entry, row);
+                if (keptBytes >= MAX_KEPT_BYTES || !encodable.prepareReuse()) {
+                    open.releaseRow(entry);
+                }
+                keptBytes += codec.weigher().applyAsInt(row);
             } else if (row != null) {
                 generation.put(open.getKey(entry), codec.freezer().apply(row));
+                open.releaseRow(entry);
             }
-            open.releaseRow(entry);
         }
         RowGeneration<M> packedGeneration = open;
         writtenCount = frozenCount++;

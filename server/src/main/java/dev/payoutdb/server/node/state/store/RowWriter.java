@@ -20,6 +20,11 @@ public final class RowWriter {
     public interface Encodable {
         void writeRow(RowWriter writer);
 
+        /** Returns whether this object may stand for its decoded bytes after its generation is frozen, and prepares it for that. */
+        default boolean prepareReuse() {
+            return false;
+        }
+
         default byte[] encodeRow() {
             return encodeRow(new RowWriter());
         }

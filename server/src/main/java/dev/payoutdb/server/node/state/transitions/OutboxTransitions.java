@@ -17,9 +17,11 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -42,19 +44,17 @@ final class OutboxTransitions {
         if (!state.permits(ShardOperation.SEND)) {
             return;
         }
-        rows.touchPayouts(batch.getIdempotencyKeysList(), false);
         OutboxBatch.Builder admitted = batch.toBuilder().clearIdempotencyKeys();
-        for (String key : batch.getIdempotencyKeysList()) {
-            StoredPayoutOrBuilder payout = state.getPayoutView(key);
+        rows.forEachPayout(batch.getIdempotencyKeysList(), false, (payout, index) -> {
             if (PayoutRules.isSendable(payout)
                     && !state.isHeld(payout)
                     && updater.applyEvent(payout, createBatchEvent(payout.getEvidence(), stamp), stamp)
                                     .after()
                                     .send()
                             instanceof SendStatus.InBatch) {
-                admitted.addIdempotencyKeys(key);
+                admitted.addIdempotencyKeys(batch.getIdempotencyKeys(index));
             }
-        }
+        });
         if (admitted.getIdempotencyKeysCount() > 0) {
             rows.insertBatch(
                     stamp.position(),
@@ -74,8 +74,7 @@ final class OutboxTransitions {
     }
 
     void applyOutcome(BatchOutcome outcome, RecordStamp stamp) {
-        rows.touchPayouts(Lists.transform(outcome.getReceiptsList(), Receipt::getIdempotencyKey), true);
-        outcome.getReceiptsList().forEach(receipt -> results.applyReceipt(receipt, stamp));
+        AppliedReceipts receipts = applyReceipts(outcome, stamp);
         outcome.getConflictsList().forEach(conflict -> results.applyConflict(conflict, stamp));
         outcome.getOverdueKeysList().forEach(key -> results.markOverdue(key, stamp));
         if (outcome.getFalseRefusalVersion() > rows.getHeader().getFalseRefusalVersion()) {
@@ -86,9 +85,15 @@ final class OutboxTransitions {
             case RECEIPTS_ONLY -> {}
             case ABANDONED -> {
                 countRefusal(batchPosition, stamp);
-                rows.closeBatch(outcome, stamp).forEach(key -> releaseMember(key, batchPosition, stamp));
+                rows.closeBatch(outcome, receipts.payouts, stamp)
+                        .forEach(key -> releaseMember(key, batchPosition, stamp));
             }
-            case CLOSED -> rows.closeBatch(outcome, stamp).forEach(key -> markUncertain(key, stamp));
+            case CLOSED -> {
+                List<String> members = rows.closeBatch(outcome, receipts.payouts, stamp);
+                if (receipts.answeredMemberCount < members.size()) {
+                    members.forEach(key -> markUncertain(key, stamp));
+                }
+            }
             case OVERDUE ->
                 rows.updateBatch(batchPosition, batch -> batch.setOverdue(true))
                         .forEach(key -> markUncertain(key, stamp));
@@ -105,6 +110,28 @@ final class OutboxTransitions {
             case UNRECOGNIZED ->
                 throw new IllegalStateException("Unknown disposition=" + outcome.getDispositionValue());
         }
+    }
+
+    private static final class AppliedReceipts {
+        final List<PayoutRow> payouts = new ArrayList<>();
+
+        /** The members of the outcome's batch that were pending until their receipt. */
+        int answeredMemberCount;
+    }
+
+    private AppliedReceipts applyReceipts(BatchOutcome outcome, RecordStamp stamp) {
+        AppliedReceipts applied = new AppliedReceipts();
+        rows.forEachPayout(
+                Lists.transform(outcome.getReceiptsList(), Receipt::getIdempotencyKey), true, (payout, index) -> {
+                    boolean wasPendingMember = payout.getState() == PayoutState.PENDING
+                            && payout.getBatchPosition() == outcome.getBatchPosition();
+                    results.applyReceipt(payout, outcome.getReceipts(index), stamp);
+                    applied.payouts.add(payout);
+                    if (wasPendingMember && payout.getState() != PayoutState.PENDING) {
+                        applied.answeredMemberCount++;
+                    }
+                });
+        return applied;
     }
 
     private void addRejection(List<String> members, Refusal refusal, RecordStamp stamp) {

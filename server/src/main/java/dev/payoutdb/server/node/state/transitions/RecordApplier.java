@@ -28,6 +28,7 @@ import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.rows.TableRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import java.util.List;
 
 /**
  * Applies committed chunks to the state. The result depends on the evidence alone, apart from the bytes of bodies, so
@@ -72,9 +73,17 @@ public final class RecordApplier {
         if (chunk.getBodiesMissing() && header.getFirstBodilessPosition() == 0) {
             header.setFirstBodilessPosition(chunk.getFirstPosition());
         }
-        rows.touchNewPayouts(parsed.newPayouts());
         long position = chunk.getFirstPosition();
+        List<PayoutRow> newPayouts = parsed.newPayouts();
+        int payoutIndex = 0;
         for (ParsedChunk.Entry entry : parsed.entries()) {
+            if (entry instanceof ParsedChunk.Payout) {
+                if (payoutIndex % ShardRows.GROUP_SIZE == 0) {
+                    rows.touchNewPayouts(newPayouts.subList(
+                            payoutIndex, Math.min(newPayouts.size(), payoutIndex + ShardRows.GROUP_SIZE)));
+                }
+                payoutIndex++;
+            }
             if (!applyEntry(
                     entry, chunk.getEpochId(), new RecordStamp(chunk.getEpoch(), position++, chunk.getTimestampMs()))) {
                 return false;

@@ -38,17 +38,17 @@ final class ResultTransitions {
     }
 
     void applyReceipt(Receipt receipt, RecordStamp stamp) {
-        StoredPayoutOrBuilder payout = state.getPayoutView(receipt.getIdempotencyKey());
-        boolean hasDetails = receipt.hasTrace() || receipt.hasChangeNotice();
-        if (hasDetails) {
+        applyReceipt(state.getPayoutView(receipt.getIdempotencyKey()), receipt, stamp);
+    }
+
+    /** Changes the object {@code payout}, which is the receipt's present row. */
+    void applyReceipt(StoredPayoutOrBuilder payout, Receipt receipt, RecordStamp stamp) {
+        if (receipt.hasTrace() || receipt.hasChangeNotice()) {
             PaymentDetails.findUpdate(payout, receipt)
                     .ifPresent(details -> updater.update(payout, stamp, row -> row.setBankDetails(details)));
         }
         if (!receipt.hasChangeNotice()) {
-            applyResult(
-                    hasDetails ? state.getPayoutView(receipt.getIdempotencyKey()) : payout,
-                    new PayoutEvent.Arrived(receipt, createReading(payout, stamp)),
-                    stamp);
+            applyResult(payout, new PayoutEvent.Arrived(receipt, createReading(payout, stamp)), stamp);
         }
     }
 
