@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state.apply;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BodyList;
 import dev.payoutdb.core.proto.KeyClaim;
@@ -26,7 +27,7 @@ import java.util.random.RandomGenerator;
  */
 final class WarmUpLog {
     private static final int MAX_GROUP_SIZE_BITS = 8;
-    private static final int ACCOUNT_COUNT = 20_000;
+    private static final int ACCOUNT_COUNT = 10_000;
     private static final int OPEN_BATCH_COUNT = 30;
     private static final List<String> CURRENCIES = List.of("USD", "USD", "USD", "EUR", "JPY");
     private static final ByteString HASH = ByteString.copyFrom(new byte[17]);
@@ -100,8 +101,8 @@ final class WarmUpLog {
         String payRunId = random.nextBoolean() ? "" : "run-" + random.nextInt(100);
         List<String> keys = new ArrayList<>();
         while (keys.size() < payoutCount) {
-            String key = new UUID(random.nextLong(), random.nextLong()).toString();
-            String accountId = "worker-" + random.nextInt(ACCOUNT_COUNT);
+            String key = createKey();
+            String accountId = "worker-" + random.nextInt(ACCOUNT_COUNT) + selectCollidingSuffix();
             keys.add(key);
             records.addRecordsBuilder()
                     .setClaim(KeyClaim.newBuilder().setIdempotencyKey(key).setAccountId(accountId));
@@ -120,6 +121,21 @@ final class WarmUpLog {
         }
         closeChunk();
         return keys;
+    }
+
+    private String createKey() {
+        String key = new UUID(random.nextLong(), random.nextLong()).toString();
+        return key.substring(0, key.length() - random.nextInt(Long.BYTES));
+    }
+
+    /** Both have the same hash code, as some of a real gap's keys have. */
+    private String selectCollidingSuffix() {
+        return random.nextBoolean() ? "Aa" : "BB";
+    }
+
+    /** A chunk that is read from the journal is a part of a larger array. */
+    private ByteString selectRepresentation(ByteString bytes) {
+        return random.nextBoolean() ? bytes : UnsafeByteOperations.unsafeWrap(bytes.toByteArray(), 0, bytes.size());
     }
 
     private void addBatch(List<String> keys) {
@@ -156,8 +172,8 @@ final class WarmUpLog {
                 .setFirstPosition(nextPosition)
                 .setRecordCount(records.getRecordsCount())
                 .setTimestampMs(nextPosition)
-                .setEvidence(records.build().toByteString())
-                .setBodies(bodies.build().toByteString())
+                .setEvidence(selectRepresentation(records.build().toByteString()))
+                .setBodies(selectRepresentation(bodies.build().toByteString()))
                 .build());
         nextPosition += records.getRecordsCount();
         records.clear();
