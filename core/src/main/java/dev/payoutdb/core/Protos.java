@@ -3,7 +3,9 @@ package dev.payoutdb.core;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.Envelope;
@@ -73,5 +75,17 @@ public final class Protos {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot parse a payout of %d bytes".formatted(body.size()), e);
         }
+    }
+
+    /**
+     * Serializes {@code message} for a hash that two builds compare. Protobuf writes unknown fields last, and this method
+     * writes them in the order of their numbers, as a build that knows them does. The message must have no map, and a new
+     * field of a nested message needs the highest number.
+     */
+    public static byte[] serializeForHash(Message message) {
+        return message.getUnknownFields().isEmpty()
+                ? message.toByteArray()
+                : parse(UnknownFieldSet.getDefaultInstance().getParserForType(), message.toByteString())
+                        .toByteArray();
     }
 }

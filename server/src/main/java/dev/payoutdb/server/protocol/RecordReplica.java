@@ -1,5 +1,6 @@
 package dev.payoutdb.server.protocol;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.ClusterRecords;
@@ -200,8 +201,22 @@ public final class RecordReplica implements Network.Receiver {
         tokenDigest = computeDigest(records.toBuilder().clearSites().build());
     }
 
+    /** Hashes values, because two builds can serialize equal records differently, and would then exchange them forever. */
     private static long computeDigest(ClusterRecords content) {
-        return Hashing.farmHashFingerprint64().hashBytes(content.toByteArray()).asLong();
+        Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+        content.getSitesList().stream()
+                .flatMap(site -> listHistory(site).stream())
+                .forEach(entry -> hasher.putLong(entry.getVersion())
+                        .putLong(entry.getTimestampMs())
+                        .putBoolean(entry.getLost())
+                        .putUnencodedChars(entry.getSite()
+                                + '\0'
+                                + entry.getAttribution().getActor()
+                                + '\0'
+                                + entry.getAttribution().getReason()
+                                + '\0'));
+        content.getRevokedTokenHashesList().forEach(hasher::putUnencodedChars);
+        return hasher.hash().asLong();
     }
 
     /** Returns the entries of {@code siteRecord}, newest first. */

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.protocol;
 
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Relay;
 import dev.payoutdb.core.runtime.Network;
@@ -37,14 +38,14 @@ public final class RelayNetwork implements Network {
 
     /** The gateway's part: passes {@code relay}, which came from {@code source}, on to its destination. */
     public static void forwardMessage(Network network, String source, Relay relay) {
-        network.send(relay.getPeer(), wrapRelay(relay.toBuilder().setPeer(source)));
+        network.send(
+                relay.getPeer(),
+                wrapRelay(
+                        Relays.parseContent(relay).getShard(), relay.toBuilder().setPeer(source)));
     }
 
-    private static Envelope wrapRelay(Relay.Builder relay) {
-        return Envelope.newBuilder()
-                .setShard(relay.getEnvelope().getShard())
-                .setRelay(relay)
-                .build();
+    private static Envelope wrapRelay(int shard, Relay.Builder relay) {
+        return Envelope.newBuilder().setShard(shard).setRelay(relay).build();
     }
 
     @Override
@@ -52,7 +53,9 @@ public final class RelayNetwork implements Network {
         if (isRelayed(path)) {
             network.send(
                     getGateway(path),
-                    wrapRelay(Relay.newBuilder().setPeer(getPeer(path)).setEnvelope(envelope)));
+                    wrapRelay(
+                            envelope.getShard(),
+                            Relay.newBuilder().setPeer(getPeer(path)).setContent(envelope.toByteString())));
         } else {
             network.send(path, envelope);
         }
@@ -63,8 +66,7 @@ public final class RelayNetwork implements Network {
         network.setReceiver((peer, envelope) -> {
             if (envelope.hasRelay()) {
                 receiver.receive(
-                        createPath(peer, envelope.getRelay().getPeer()),
-                        envelope.getRelay().getEnvelope());
+                        createPath(peer, envelope.getRelay().getPeer()), Relays.parseContent(envelope.getRelay()));
             } else {
                 receiver.receive(peer, envelope);
             }

@@ -2,7 +2,7 @@ package dev.payoutdb.server.protocol;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.Message;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.RequestHash;
@@ -57,10 +57,10 @@ public final class SalvageParts {
     }
 
     /** Returns an ID that changes with {@code shape} and {@code variant}, and is never 0. */
-    public static long computePartId(MessageLite shape, long variant) {
+    public static long computePartId(Message shape, long variant) {
         return Hashing.farmHashFingerprint64()
                         .newHasher()
-                        .putBytes(shape.toByteArray())
+                        .putBytes(Protos.serializeForHash(shape))
                         .putLong(variant)
                         .hash()
                         .asLong()

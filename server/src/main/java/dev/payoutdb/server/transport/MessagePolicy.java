@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.payoutdb.core.AdminRequests;
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.Envelope;
@@ -145,7 +146,7 @@ public final class MessagePolicy {
     }
 
     public static Lane getLane(Envelope envelope) {
-        return getRule(envelope.hasRelay() ? envelope.getRelay().getEnvelope() : envelope)
+        return getRule(envelope.hasRelay() ? Relays.parseContent(envelope.getRelay()) : envelope)
                 .lane();
     }
 
@@ -177,7 +178,7 @@ public final class MessagePolicy {
         }
         ProcessSpec source = isFromGateway ? peer : sender;
         ProcessSpec destination = isFromGateway ? receiver : peer;
-        Envelope content = relay.getEnvelope();
+        Envelope content = Relays.parseContent(relay);
         return RELAYED_TYPES.contains(content.getMessageCase())
                 && (!content.hasAdminRequest() || AdminRequests.mayRelay(content.getAdminRequest()))
                 && (source.kind() == ProcessKind.ROUTER || destination.kind() == ProcessKind.ROUTER)

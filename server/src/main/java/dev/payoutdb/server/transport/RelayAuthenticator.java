@@ -2,18 +2,13 @@ package dev.payoutdb.server.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Funnels;
 import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.proto.Relay;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.security.ProcessSubject;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.PrivateKey;
@@ -46,7 +41,7 @@ final class RelayAuthenticator {
         Relay.Builder authenticated = relay.toBuilder().setCertificate(encodedCertificate);
         Peer peer = peersByProcessName.get(Network.getProcessName(relay.getPeer()));
         if (peer != null) {
-            authenticated.setMac(ByteString.copyFrom(computeMac(peer, source, relay.getPeer(), relay.getEnvelope())));
+            authenticated.setMac(ByteString.copyFrom(computeMac(peer, source, relay.getPeer(), relay.getContent())));
         }
         return authenticated.build();
     }
@@ -55,10 +50,10 @@ final class RelayAuthenticator {
     boolean isAuthentic(NettyNetwork receiver, Relay relay) {
         Optional<Peer> peer = findPeer(receiver, Network.getProcessName(relay.getPeer()), relay.getCertificate());
         return peer.isPresent()
-                && (relay.getEnvelope().hasStatusQuery()
-                        || MessageDigest.isEqual(
-                                computeMac(peer.get(), relay.getPeer(), receiver.getPeerName(), relay.getEnvelope()),
-                                relay.getMac().toByteArray()));
+                && (MessageDigest.isEqual(
+                                computeMac(peer.get(), relay.getPeer(), receiver.getPeerName(), relay.getContent()),
+                                relay.getMac().toByteArray())
+                        || Relays.parseContent(relay).hasStatusQuery());
     }
 
     /** Returns the peer with {@code encoded}, and remembers it, if that is a valid certificate of {@code processName}. */
@@ -96,18 +91,13 @@ final class RelayAuthenticator {
                 .asBytes());
     }
 
-    private static byte[] computeMac(Peer peer, String source, String destination, Envelope content) {
-        Hasher hasher = peer.macFunction().newHasher();
-        CodedOutputStream output = CodedOutputStream.newInstance(Funnels.asOutputStream(hasher));
-        output.useDeterministicSerialization();
-        try {
-            output.writeStringNoTag(source);
-            output.writeStringNoTag(destination);
-            content.writeTo(output);
-            output.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return hasher.hash().asBytes();
+    /** No peer name has a line feed. */
+    private static byte[] computeMac(Peer peer, String source, String destination, ByteString content) {
+        return peer.macFunction()
+                .newHasher()
+                .putString(source + '\n' + destination + '\n', UTF_8)
+                .putBytes(content.asReadOnlyByteBuffer())
+                .hash()
+                .asBytes();
     }
 }

@@ -92,7 +92,9 @@ class MessagePolicyTest {
             """)
     void relaysOnlyBetweenARouterAndANodeThroughAGateway(
             String field, String peer, String receiver, String expectedSenders) {
-        Relay.Builder relay = Relay.newBuilder().setPeer(peer).setEnvelope(createEnvelope(field, 1));
+        Relay.Builder relay = Relay.newBuilder()
+                .setPeer(peer)
+                .setContent(createEnvelope(field, 1).toByteString());
 
         assertThat(listSenders(Envelope.newBuilder().setRelay(relay).build(), receiver))
                 .isEqualTo(expectedSenders);
@@ -115,9 +117,11 @@ class MessagePolicyTest {
             throws TextFormat.ParseException {
         Relay.Builder relay = Relay.newBuilder()
                 .setPeer("router#3")
-                .setEnvelope(Envelope.newBuilder()
+                .setContent(Envelope.newBuilder()
                         .setShard(1)
-                        .setAdminRequest(TextFormat.parse(request, AdminRequest.class)));
+                        .setAdminRequest(TextFormat.parse(request, AdminRequest.class))
+                        .build()
+                        .toByteString());
 
         assertThat(listSenders(Envelope.newBuilder().setRelay(relay).build(), "node-1-0"))
                 .isEqualTo(expectedSenders);

@@ -292,8 +292,10 @@ class NettyNetworkTest {
                 genuine.envelope().getRelay().toBuilder().setPeer("router#0").build();
 
         List<Relay.Builder> forgeries = List.of(
-                Relay.newBuilder().setPeer("router#0").setEnvelope(write),
-                relay.toBuilder().setEnvelope(write.toBuilder().setRequestId(2)),
+                Relay.newBuilder().setPeer("router#0").setContent(write.toByteString()),
+                relay.toBuilder().setContent(ByteString.fromHex("ff")),
+                relay.toBuilder()
+                        .setContent(write.toBuilder().setRequestId(2).build().toByteString()),
                 relay.toBuilder().setPeer("router#1"));
         forgeries.forEach(forgery ->
                 gateway.send(EAST, Envelope.newBuilder().setRelay(forgery).build()));
@@ -304,6 +306,27 @@ class NettyNetworkTest {
         gateway.send(EAST, Envelope.newBuilder().setRelay(relay).build());
         await().atMost(TIMEOUT).until(() -> node.countDropped("unauthorized") > forgeries.size());
         assertThat(node.received).isEmpty();
+    }
+
+    @Test
+    void relaysAMessageThatThisBuildWouldSerializeDifferently() throws Exception {
+        TestPeer gateway = startPeer("gateway");
+        TestPeer node = startPeer(EAST);
+        TestPeer router = startPeer("router#0");
+        forwardRelay(gateway, sendToRelay(router, gateway, EAST, QUERY), node);
+        forwardRelay(gateway, sendToRelay(node, gateway, "router#0", STATUS), router);
+        // The field 999, which this build would write last, precedes an empty write_request.
+        ByteString content = ByteString.fromHex("b83e013a00");
+        assertThat(Envelope.parseFrom(content).toByteString()).isNotEqualTo(content);
+
+        router.send(
+                "gateway",
+                Envelope.newBuilder()
+                        .setRelay(Relay.newBuilder().setPeer(EAST).setContent(content))
+                        .build());
+
+        assertThat(forwardRelay(gateway, gateway.waitForMessage(), node).getContent())
+                .isEqualTo(content);
     }
 
     private static Received sendToRelay(TestPeer source, TestPeer gateway, String destination, Envelope content)

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.history;
 
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.FetchReply;
@@ -50,7 +51,8 @@ final class PathCounter {
                         .getStatusesList()
                         .forEach(status -> countValue(trace, "gateway.report", status.getState()));
             case RELAY ->
-                countValue(trace, "relay", envelope.getRelay().getEnvelope().getMessageCase());
+                countValue(
+                        trace, "relay", Relays.parseContent(envelope.getRelay()).getMessageCase());
             case WRITE_REQUEST -> {
                 if (envelope.getWriteRequest().getWritesList().stream().anyMatch(PayoutWrite::hasDelegatedClaim)) {
                     trace.countPath("write.delegated-claim");

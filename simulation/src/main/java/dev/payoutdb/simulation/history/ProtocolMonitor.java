@@ -4,6 +4,7 @@ import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.CoordinatorRequest;
 import dev.payoutdb.core.proto.CopyConfirmation;
@@ -235,9 +236,7 @@ public final class ProtocolMonitor {
             case RELAY -> {
                 if (topology.getProcess(source).kind() != ProcessKind.GATEWAY) {
                     checkPacket(new Packet(
-                            source,
-                            envelope.getRelay().getPeer(),
-                            envelope.getRelay().getEnvelope()));
+                            source, envelope.getRelay().getPeer(), Relays.parseContent(envelope.getRelay())));
                 }
             }
             case HANDOVER -> checkHandover(packet);

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
@@ -85,7 +86,9 @@ class RouterRequestTest extends Scenario {
     }
 
     private static Envelope getContent(Packet packet) {
-        return packet.envelope().hasRelay() ? packet.envelope().getRelay().getEnvelope() : packet.envelope();
+        return packet.envelope().hasRelay()
+                ? Relays.parseContent(packet.envelope().getRelay())
+                : packet.envelope();
     }
 
     private static boolean isReplayed(Result<WrittenPayout> result) {

@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.Relays;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
@@ -172,7 +173,7 @@ class WriteRouteTest extends ForcedScenario {
         Machine router = getMachine("router-east");
         PacketFilter cut = network.dropPackets(SimulatedCluster.matchDirection(List.of(firstPrimary), List.of(router)));
         List<Packet> relayedWrites = recordPackets(packet -> packet.source().equals(router.getName())
-                && packet.envelope().getRelay().getEnvelope().hasWriteRequest());
+                && Relays.parseContent(packet.envelope().getRelay()).hasWriteRequest());
         assertCommittedInOrder(writeBatch(Site.EAST, createRequest()));
         assertThat(relayedWrites.getLast().destination()).isEqualTo("gateway-east");
 

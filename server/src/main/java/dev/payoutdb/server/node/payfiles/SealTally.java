@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.payfiles;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.ControlTotal;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileFinding;
@@ -78,7 +79,7 @@ final class SealTally {
     private void addRow(RowCheck check) {
         WageClaim row = check.getRow();
         rowCount++;
-        rowHasher.putInt(row.getSerializedSize()).putBytes(row.toByteArray());
+        rowHasher.putInt(row.getSerializedSize()).putBytes(Protos.serializeForHash(row));
         amountsByCurrency.merge(row.getCurrency(), BigInteger.valueOf(row.getAmountMinor()), BigInteger::add);
         knownRowCount += check.isKnown() ? 1 : 0;
         correctionCount += check.isCorrection() ? 1 : 0;

@@ -401,7 +401,7 @@ final class ReceiptLogScans {
         /** Returns whether {@code receipt} may be new. Entries without an ID cannot be told apart. */
         private boolean recordKeylessEntry(Receipt receipt) {
             long fingerprint = Hashing.farmHashFingerprint64()
-                    .hashBytes(receipt.toByteArray())
+                    .hashBytes(Protos.serializeForHash(receipt))
                     .asLong();
             return receipt.getReceiptId().isEmpty()
                     || (!keylessFingerprints.contains(fingerprint) && keylessFingerprints.add(fingerprint));
