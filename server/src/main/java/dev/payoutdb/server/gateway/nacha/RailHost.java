@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,35 +31,6 @@ import org.slf4j.LoggerFactory;
 final class RailHost {
     private static final Logger LOG = LoggerFactory.getLogger(RailHost.class);
     private static final long STEP_INTERVAL_MS = 250;
-
-    private static final class SystemEnvironment implements RailEnvironment {
-        private final SecureRandom random = new SecureRandom();
-
-        @Override
-        public long getWallClockMs() {
-            return System.currentTimeMillis();
-        }
-
-        @Override
-        public long getMonotonicMs() {
-            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-        }
-
-        @Override
-        public void sleep(long durationMs) throws InterruptedIOException {
-            try {
-                Thread.sleep(durationMs);
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("The adapter is closing");
-            }
-        }
-
-        @Override
-        public long drawNonce() {
-            return random.nextLong();
-        }
-    }
 
     /** What only a gateway has. */
     private record GatewayParts(Path directory, RailWorker.Settings settings, BankServer bank) {}

@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway.nacha;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.ByteSource;
 import java.io.ByteArrayOutputStream;
@@ -88,6 +89,7 @@ class SftpBankServerTest {
 
     @BeforeEach
     void startServer() throws IOException {
+        assumeTrue(Files.isExecutable(Path.of(SFTP_SERVER)), "needs OpenSSH's sftp-server");
         for (String name : List.of("staging", "inbound", "outbound")) {
             Files.createDirectory(directory.resolve(name));
         }
