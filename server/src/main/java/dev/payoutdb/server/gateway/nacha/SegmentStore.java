@@ -43,7 +43,8 @@ final class SegmentStore {
     /** Writes the first segment unless it exists, and checks that the archive refuses to overwrite it. */
     void initializeLog(String bankUrl, RailEnvironment environment) throws IOException {
         ByteSource probe = ByteSource.wrap(new byte[] {1});
-        if (archive.createObject("probe", probe) && archive.createObject("probe", probe)) {
+        archive.createObject("probe", probe);
+        if (archive.createObject("probe", probe)) {
             throw new IOException(
                     "The archive overwrites existing objects, so two gateways could send the same entries. It must support If-None-Match.");
         }

@@ -1,0 +1,75 @@
+# Paying by ACH file
+
+**Problem.** At 100 requests a second, a provider's API needs 83 hours for 30 million wages, so payroll goes by NACHA file. A file differs from a request in three ways. It takes minutes to build and upload,
+while a batch must be written within 1 s, or a promotion waits for it. The bank answers with totals, and cannot list our keys, which a restore needs. And it holds the payouts of all shards.
+
+## Where the file's state lives
+
+| Option | Result |
+|---|---|
+| Raise `send_deadline_ms` to minutes | A promotion would wait that long for a silent gateway. |
+| Each shard commits its part of a file, and later a release. A gateway renames the file once it has all releases, and voids it otherwise. The archive is a second record for restores. | Our first design, on paper only. We estimated 9,000 to 13,000 lines, with new records, new cases in the cross-check and the restore, and a rename that needs all 40 shards within 1 s. One shard's failover would void a file. |
+| A separate spooling service with the HTTP API | It needs its own replication and failover. |
+| **The archive is the bank, as far as the cluster knows. A payout arrives when the archive's log has it, and the gateways move that log's entries into files.** | Chosen. About 2,500 lines, all in the adapter. |
+
+The first design already needed a replicated, append-only store with create-if-absent, and trusted it across a restore. Such a store is a consensus service: only one writer creates object N. So a gapless series of
+objects is a log, and each append is conditional on the whole state before it. Once that log has every payout and every result, it is an ordinary receipt log with a lag bound of 0. Fences, grants, the ledger, restores and
+the checks of the log then apply unchanged, and the cluster's simulation covers them as a bank that settles later. A failover does not notice a file, whatever its size.
+
+The price: a payout cannot be cancelled or paused between its submission and the next cut-off. In the first design that time began shortly before the cut-off. Holds keep a run cancellable until its release, and frequent files shorten the rest.
+Every payout is also stored three times in the archive: as accepted, in its file, and as settled.
+
+## One delivery of each file
+
+1. A worker logs "file N has the entries from a to b". That replaces any earlier file which is not staged.
+2. It archives the bytes, and uploads them to the staging directory, under a name that is never used again.
+3. It logs "N is staged", if N is still the open file. Only this takes the entries out of the queue.
+4. Any worker renames the file into the inbound directory, as often as necessary, and logs "N is sent".
+
+The source of the rename exists once, so an atomic rename delivers once. The first design had a void marker, to defeat a delayed rename. It is unnecessary here, because a staged file is never withdrawn.
+If the bank deletes a staged file, we take it for sent, and the missing acknowledgement raises an alarm. That errs toward an unpaid wage that someone sees. The lease between the gateways only saves work.
+
+A submission must not be repeated, and a write to S3 can fail without an answer. A retry of the same object would be idempotent, but could put the first byte after the deadline. So an empty segment competes for the number instead.
+Whichever is there afterwards decides, and a lost reply leaves nothing uncertain while the gateway lives.
+
+| Mistake that pays twice | What prevents it |
+|---|---|
+| Upload again if the final name is absent; rely on the bank's duplicate detection | No file is uploaded twice. |
+| The standard SFTP rename, which OpenSSH does as a link and an unlink | A server without `posix-rename@openssh.com` is refused. |
+| Stage where the bank collects | The options are checked, and so is a link on the server. What the bank does with that directory stays an assumption. |
+| Take silence, a held file, a duplicate rejection or a past effective date for a decline | Only a final `rejected` with matching totals declines. |
+| Reissue all of a partly rejected file | A line selects a batch or an entry. |
+| Match a return by its trace number | Only the reference matches, with the account and the amount. |
+| Take a notification of change, a reversal, or a reversal's return for a return | Only the codes 21 and 31 with an addenda of type 99 are returns. |
+| Archive after the rename; trust a backup's view of a file | The cluster stores nothing about files. |
+| A client's default retries | Those of the S3 client are off. |
+| Point a second bank or a sandbox at the archive | The first segment names the bank's URL. |
+
+`RailSimulationTest` runs three gateways, with a crash, a pause, a failure, a lost reply or a late effect at any operation. We wrote it after the adapter, not before, and it found no fault. The example tests found one:
+the CSV library accepted a row with too few fields, so a rejection that was cut before its `batch` column concerned the whole file. Its totals would have had to match too.
+
+## Lookups
+
+| Option | Result |
+|---|---|
+| An index in memory | 12 bytes for each of 60 million receipts of one payday |
+| An index in the archive, with each file | A lookup of 1,000 keys would read from every file. |
+| **A hash of each key and its segment, in a local RocksDB** | 24 bytes for a payout. It is rebuilt from the log. |
+
+## Measurements
+
+One run on a shared machine with a load average of 70, with a heap of 384 MiB, a directory as the archive, and MINA's SFTP server on loopback. It had a million entries with UUID keys, in about 430,000 batches.
+
+| Step | Time | CPU time of its thread |
+|---|---|---|
+| Submitting, in requests of 5,000 | 8.0 s | 7.0 s |
+| From the cut-off to the rename, 177 MB | 11.9 s | 8.7 s |
+| Importing its settlement | 6.7 s | 5.9 s |
+| A new gateway's index | 5.9 s | 5.2 s |
+
+The archive had 639 MB. One gateway writes one segment at a time, so a bucket with a latency of 100 ms limits it to about 35,000 payouts a second with requests of 5,000, and 75,000 with 20,000. That is computed, not measured.
+
+## An independent check
+
+The WebAssembly build of moov-io/ach (e7de08ac) accepted a file of 1,003 entries in 40 batches. It wrote the same bytes back, except that it cut our 10-digit origin to 9. It rejected five of six corruptions, and missed a wrong file total.
+Our reader parsed that project's four samples of returns, a dishonor and notifications of change. No real bank has seen a file.
