@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -116,5 +117,19 @@ class EmployerIT extends AbstractPayFileTest {
                 "destination":{"routing_number":"011000015","account_number":"5550100","holder_name":"Pat"}}
                 """.formatted(
                         storedId, storedId, amountMinor, hasRun ? "\"pay_run_id\":\"%s\",".formatted(storedId) : "");
+    }
+
+    @Test
+    void waitsForAHeldRunBeyondTheWaitTimeout() throws IOException {
+        runCommand(0, "employer", "add", "dated", NO_THRESHOLD);
+
+        payRows(
+                0,
+                "fri-1,w1,9.50",
+                "--pay-run=~fri",
+                "--employer=dated",
+                "--wait",
+                "--wait-timeout=8",
+                "--release-at=" + Instant.now().plusSeconds(12));
     }
 }

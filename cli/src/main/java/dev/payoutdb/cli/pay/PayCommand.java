@@ -65,7 +65,8 @@ public final class PayCommand extends ClientCommand {
             names = "--wait-timeout",
             paramLabel = "S",
             defaultValue = "960",
-            description = "End --wait when no row has settled for this many seconds. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "End --wait when no row is held, and none has settled for this many seconds. Default: ${DEFAULT-VALUE}.")
     private int waitTimeoutSeconds;
 
     @Option(

@@ -41,7 +41,7 @@ final class SettlementWaiter {
     private volatile long lastProgressAtNanos = System.nanoTime();
     private volatile boolean isTimedOut;
 
-    /** The wait ends early when no row has settled for {@code timeout}. */
+    /** The wait ends early when no row has settled for {@code timeout}. The time during which a row is held does not count. */
     SettlementWaiter(PayoutdbClient client, RowProblems problems, Duration timeout) {
         this.client = client;
         this.problems = problems;
@@ -101,7 +101,10 @@ final class SettlementWaiter {
         List<OpenRow> openRows = new ArrayList<>();
         for (OpenRow open : rows) {
             Payout payout = payouts.get(open.key());
-            if (payout != null
+            if (payout != null && payout.holdReason() != null) {
+                lastProgressAtNanos = System.nanoTime();
+                openRows.add(open);
+            } else if (payout != null
                     && payout.state() != PayoutState.PAID
                     && !payout.conflict()
                     && payout.replacedBy() != null) {

@@ -1,7 +1,10 @@
 package dev.payoutdb.core.payout;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PaySchedule;
+import dev.payoutdb.core.proto.PayoutHold;
+import dev.payoutdb.core.proto.PayoutRequest;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -12,6 +15,7 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The fields {@code release_at} and {@code pay_date} of a request. The request hash covers their canonical text, which must never change. */
@@ -79,6 +83,23 @@ public final class PaySchedules {
         if (year < MIN_YEAR || year > MAX_YEAR) {
             throw new InvalidPayoutException(field, "must have a year from %d to %d".formatted(MIN_YEAR, MAX_YEAR));
         }
+    }
+
+    /** Returns {@code body} with the pay date of {@code hold}, if that has moved it. Concatenated Protobuf messages are parsed as one. */
+    public static ByteString applyMovedDate(ByteString body, PayoutHold hold) {
+        return hold.getMovedPayDate().isEmpty()
+                ? body
+                : body.concat(PayoutRequest.newBuilder()
+                        .setMovedPayDate(hold.getMovedPayDate())
+                        .build()
+                        .toByteString());
+    }
+
+    /** Returns the open day on which a request that an adapter has received is effective, unless it has no pay date. */
+    public static Optional<LocalDate> findEffectiveDate(PayoutRequest request) {
+        String date =
+                request.getMovedPayDate().isEmpty() ? request.getSchedule().getPayDate() : request.getMovedPayDate();
+        return date.isEmpty() ? Optional.empty() : Optional.of(LocalDate.parse(date));
     }
 
     public static boolean isDated(PaySchedule schedule) {

@@ -20,6 +20,11 @@ public final class ReleaseTimes {
     /** {@code effectiveDate} is the open day that a pay date stands for, or empty */
     public record ReleaseTime(long releaseAtMs, String effectiveDate) {
         public static final ReleaseTime NONE = new ReleaseTime(0, "");
+
+        /** Returns {@code effectiveDate} if it is not the pay date of {@code schedule}, and otherwise the empty string. */
+        public String getMovedDate(PaySchedule schedule) {
+            return effectiveDate.equals(schedule.getPayDate()) ? "" : effectiveDate;
+        }
     }
 
     private ReleaseTimes() {}
@@ -37,12 +42,14 @@ public final class ReleaseTimes {
                 && ReferenceData.standard().containsValue(HolidayCalendarId.of(calendarId));
     }
 
-    public static ReleaseTime resolveSchedule(PaySchedule schedule, EmployerSettings settings)
+    /** @param leadDayCount the banking days by which the release precedes a pay date */
+    public static ReleaseTime resolveSchedule(PaySchedule schedule, EmployerSettings settings, int leadDayCount)
             throws InvalidPayoutException {
         ZoneId zone = ZoneId.of(getTimeZone(settings));
         if (!schedule.getPayDate().isEmpty()) {
             LocalDate date = findOpenDay(LocalDate.parse(schedule.getPayDate()), settings);
-            return new ReleaseTime(date.atStartOfDay(zone).toInstant().toEpochMilli(), date.toString());
+            LocalDate releaseDate = getCalendar(settings).shift(date, -leadDayCount);
+            return new ReleaseTime(releaseDate.atStartOfDay(zone).toInstant().toEpochMilli(), date.toString());
         }
         String text = schedule.getReleaseAt();
         Instant instant = text.endsWith("Z") ? Instant.parse(text) : resolveLocalTime(LocalDateTime.parse(text), zone);
@@ -66,9 +73,13 @@ public final class ReleaseTimes {
         return time.toInstant(offsets.getFirst());
     }
 
+    private static HolidayCalendar getCalendar(EmployerSettings settings) {
+        return HolidayCalendarId.of(getCalendarId(settings)).resolve(ReferenceData.standard());
+    }
+
     private static LocalDate findOpenDay(LocalDate date, EmployerSettings settings) throws InvalidPayoutException {
         String calendarId = getCalendarId(settings);
-        HolidayCalendar calendar = HolidayCalendarId.of(calendarId).resolve(ReferenceData.standard());
+        HolidayCalendar calendar = getCalendar(settings);
         if (calendar.isBusinessDay(date)) {
             return date;
         }

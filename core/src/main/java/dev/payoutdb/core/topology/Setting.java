@@ -86,6 +86,8 @@ public enum Setting {
      * because not every payroll system reports one. Turn it on if yours does. See journal/pay-files.md.
      */
     REQUIRE_CONTROL_TOTAL(0, 0, 1),
+    /** The banking days by which the release of a run precedes its pay_date. 0 is for a bank that pays at once. */
+    BANK_LEAD_DAYS(0, 0, 10),
     /** How long a router tries to answer a read before it refuses. */
     READ_TIMEOUT_MS(2_000, 1, 50_000),
     /** The share of its loop's time that a primary gives to reads. 0 removes the limit and all load shedding. */

@@ -19,7 +19,7 @@ class ReleaseTimesTest {
                 .setClosedDayPolicy(policy)
                 .build();
         return Instant.ofEpochMilli(
-                        ReleaseTimes.resolveSchedule(PaySchedules.parseSchedule(releaseAt, payDate), settings)
+                        ReleaseTimes.resolveSchedule(PaySchedules.parseSchedule(releaseAt, payDate), settings, 0)
                                 .releaseAtMs())
                 .toString();
     }
@@ -65,5 +65,23 @@ class ReleaseTimesTest {
     void refusesAClosedDayAndNamesItsNeighbors() {
         assertThatThrownBy(() -> resolveTime(null, "2027-01-18", ClosedDayPolicy.REFUSE))
                 .hasMessageContaining("Use 2027-01-15 or 2027-01-19");
+    }
+
+    /** 18 January 2027 is a holiday. */
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-29, 1, 2027-01-28T05:00:00Z, 2027-01-29",
+        "2027-01-19, 2, 2027-01-14T05:00:00Z, 2027-01-19",
+        "2027-01-18, 1, 2027-01-14T05:00:00Z, 2027-01-15"
+    })
+    void releasesAPayDateEarlierByTheLeadTime(
+            String payDate, int leadDayCount, Instant expectedTime, String expectedDate) throws InvalidPayoutException {
+        EmployerSettings settings = EmployerSettings.newBuilder()
+                .setTimeZone("America/New_York")
+                .setClosedDayPolicy(ClosedDayPolicy.PRECEDING)
+                .build();
+
+        assertThat(ReleaseTimes.resolveSchedule(PaySchedules.parseSchedule(null, payDate), settings, leadDayCount))
+                .isEqualTo(new ReleaseTimes.ReleaseTime(expectedTime.toEpochMilli(), expectedDate));
     }
 }

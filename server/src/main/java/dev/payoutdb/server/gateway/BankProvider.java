@@ -143,9 +143,12 @@ public interface BankProvider extends AutoCloseable {
      */
     static Receipt createReceipt(PayoutRequest echoedRequest, String receiptId, boolean declined) {
         String origin = echoedRequest.getOrigin();
-        ByteString body = (origin.isEmpty()
+        ByteString body = (origin.isEmpty() && echoedRequest.getMovedPayDate().isEmpty()
                         ? echoedRequest
-                        : echoedRequest.toBuilder().clearOrigin().build())
+                        : echoedRequest.toBuilder()
+                                .clearOrigin()
+                                .clearMovedPayDate()
+                                .build())
                 .toByteString();
         Receipt.Builder receipt = Receipt.newBuilder();
         if (MaskedNumbers.isMasked(echoedRequest.getDestination())) {

@@ -166,7 +166,8 @@ final class Primary implements NodeRole, WitnessRetention {
         listingQueue = new ListingQueue(context.environment().loop());
         payRuns = new PayRunHandler(context, scope, commitLog);
         payFiles = new PayFileService(context, scope, commitLog, appender, switchover::isDraining);
-        writes.setPaymentCheck(payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther, payFiles::isKeyReserved);
+        writes.setPaymentCheck(
+                payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther, payFiles::findRefusalWithoutRun);
         wages = new WageServer(context, scope, commitLog, writes);
         holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
         actions = new OperatorActions(state, commitLog);
@@ -331,8 +332,8 @@ final class Primary implements NodeRole, WitnessRetention {
                 runIf(isCommitting(), () -> {
                     if (envelope.getWageQuery().hasHolds()) {
                         payFiles.receiveHoldQuery(peer, envelope);
-                    } else if (envelope.getWageQuery().hasClaimPayments()) {
-                        payFiles.receiveClaimQuery(peer, envelope);
+                    } else if (envelope.getWageQuery().hasRequest()) {
+                        payFiles.receiveShardRequest(peer, envelope);
                     } else {
                         wages.receiveQuery(peer, envelope);
                     }

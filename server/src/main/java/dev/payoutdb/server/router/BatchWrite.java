@@ -241,6 +241,7 @@ final class BatchWrite {
                 rejectWrite(write, RouterError.createTokenLost(write.accountShard, result.getLedgerEpoch()));
             case OTHER_EMPLOYER -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.CONFLICT));
             case RESERVED_KEY -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.RESERVED_KEY));
+            case RUN_REQUIRED -> finishWrite(write, new Result.Failure<>(PayoutAdmission.RUN_REQUIRED));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));
             case TOKEN_NOT_REACHED ->
                 dispatcher.futureTokens.refineRefusal(

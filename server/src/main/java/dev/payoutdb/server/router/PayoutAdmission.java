@@ -46,8 +46,11 @@ final class PayoutAdmission {
             @Nullable WriteAdmission admission,
             @Nullable RouterError refusal) {}
 
-    private static final RouterError RUN_REQUIRED =
+    static final RouterError RUN_REQUIRED =
             RouterError.create(ErrorCode.INVALID_REQUEST, PaySchedules.RUN_REQUIRED, "pay_run_id");
+
+    private static final WriteAdmission REISSUE =
+            WriteAdmission.newBuilder().setIsReissue(true).build();
 
     private final Environment environment;
     private final ControlClient control;
@@ -57,6 +60,7 @@ final class PayoutAdmission {
     private final boolean areReissues;
     private final List<Verdict> verdicts;
     private final SequencedMap<String, List<Integer>> indexesByRun = new LinkedHashMap<>();
+    private final List<Integer> indexesWithoutRun = new ArrayList<>(0);
 
     /** Calls {@code callback} with a verdict for each payout, at once if all are of the employer default and have no run. */
     static void admitPayouts(
@@ -120,7 +124,10 @@ final class PayoutAdmission {
                         .computeIfAbsent(payout.payRunId(), _ -> new ArrayList<>())
                         .add(verdicts.size());
             }
-            verdicts.add(new Verdict(payout, null, refusal));
+            if (refusal == null && payout.payRunId().isEmpty() && !employer.equals(Employers.DEFAULT)) {
+                indexesWithoutRun.add(verdicts.size());
+            }
+            verdicts.add(new Verdict(payout, areReissues && refusal == null ? REISSUE : null, refusal));
         }
     }
 
@@ -172,6 +179,8 @@ final class PayoutAdmission {
                 run.addRows(WageClaims.create(payout.request(), payout.split()));
             }
         });
+        indexesWithoutRun.forEach(index -> admission.addKeysWithoutRun(
+                verdicts.get(index).submission().request().getIdempotencyKey()));
         return AdminRequest.newBuilder()
                 .setPayFile(PayFileRequest.newBuilder().setEmployer(employer).setAdmit(admission))
                 .build();
@@ -188,6 +197,8 @@ final class PayoutAdmission {
             refuseAll(createUnavailable(reply.getError().getMessage()));
             return;
         }
+        reply.getConflictIndexesList()
+                .forEach(index -> refuse(indexesWithoutRun.get(index), PaymentClaimStep.RESERVED_KEY));
         for (int index = 0; reply.getRequiresPayRun() && !areReissues && index < verdicts.size(); index++) {
             if (verdicts.get(index).submission().payRunId().isEmpty()) {
                 refuse(index, RUN_REQUIRED);

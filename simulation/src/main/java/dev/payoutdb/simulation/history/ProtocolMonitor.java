@@ -258,8 +258,13 @@ public final class ProtocolMonitor {
                     "send-without-batch", "No committed batch lets %s send key=%s".formatted(gatewayName, key));
         }
         verify(
-                RequestHash.compute(request.toByteString())
-                        .equals(payout.getEvidence().getRequestHash()),
+                RequestHash.compute(request.toBuilder()
+                                        .clearMovedPayDate()
+                                        .build()
+                                        .toByteString())
+                                .equals(payout.getEvidence().getRequestHash())
+                        && request.getMovedPayDate()
+                                .equals(payout.getEvidence().getHold().getMovedPayDate()),
                 "send-of-other-body",
                 "%s sends a body for key=%s that does not match the committed hash",
                 gatewayName,

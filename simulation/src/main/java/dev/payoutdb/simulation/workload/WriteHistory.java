@@ -100,14 +100,14 @@ public final class WriteHistory {
     }
 
     void recordSealedRow(String payRunId, PayoutRequest request) {
+        if (request.hasSchedule()) {
+            sealedDatedKeys.add(request.getIdempotencyKey());
+        }
         if (!Employers.parseEmployer(request.getIdempotencyKey()).equals(Employers.DEFAULT)) {
             sealedRows.add(request);
             return;
         }
         defaultRowsByRunId.put(payRunId, request);
-        if (request.hasSchedule()) {
-            sealedDatedKeys.add(request.getIdempotencyKey());
-        }
     }
 
     /** An unsubmitted row of the employer default owns its payment only once its run is being corrected. */

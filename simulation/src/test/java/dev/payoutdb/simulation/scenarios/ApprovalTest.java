@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.AdminReply;
+import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.EmployerSettings;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.RunHoldView;
+import dev.payoutdb.core.proto.StoredRunHold;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
+import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.Approver;
 import dev.payoutdb.simulation.workload.Approver.Review;
@@ -190,7 +195,7 @@ class ApprovalTest extends HoldScenario {
         approveRun(RUN);
         Wage added = createWage("gus", 500_000, "5550204");
         PacketFilter queries = network.dropPackets(packet -> packet.envelope().hasWageQuery()
-                && !packet.envelope().getWageQuery().hasClaimPayments());
+                && !packet.envelope().getWageQuery().hasRequest());
 
         payRows(createEmployerRows(RUN, added));
         queries.remove();
@@ -235,13 +240,11 @@ class ApprovalTest extends HoldScenario {
         startEmployer(1);
         payRows(createEmployerRows(RUN, EVE, createWage("gus", 200_000, "5550204")));
         PayFileClient.Outcome early = runClient(createClient(createAmendment(DAN, "-v2")));
+        assertThat(early.reply().getError().getField()).isEqualTo("replaces");
+        assertThat(reviewRun(RUN).rows()).hasSize(2);
         payRows(createEmployerRows(RUN, DAN));
-        PayFileClient.Outcome repeated = runClient(createClient(createAmendment(DAN, "-v2")));
-
         approveRun(RUN);
 
-        assertThat(List.of(early, repeated))
-                .allSatisfy(outcome -> assertThat(outcome.countCommittedRows()).isZero());
         assertPaymentCount(1, DAN);
         assertThat(bank.findReceipt(RUN + ":dan")).isNotNull();
     }
@@ -298,5 +301,98 @@ class ApprovalTest extends HoldScenario {
                 .isZero();
 
         assertPaymentCount(1, DAN);
+    }
+
+    @Test
+    void keepsAnEditedRowOutOfTheReviewAndTheTotals() {
+        startEmployer(1);
+        payRows(createEmployerRows(RUN, DAN, EVE));
+        Review review = reviewRun(RUN);
+
+        PayFileClient.Outcome edited = runClient(createClient(createEmployerRows(RUN, DAN.withAmount(9), EVE)));
+
+        assertThat(edited.reply().getError().getField()).isEqualTo("idempotency_key");
+        StoredRunHold hold = approveRun(review, Approver.NAME).getHolds(0).getHold();
+        assertThat(hold.getRowCount()).isEqualTo(2);
+        assertThat(hold.getAmountsByCurrencyOrThrow("USD")).isEqualTo(490_000);
+        assertPaymentCount(1, DAN, EVE);
+    }
+
+    @SeededTest
+    void countsThePayoutsOfLostFilesTowardTheThreshold(long seed) {
+        startEmployer(seed);
+        List<ShardBackup> backups = createBackups();
+        payRows(createEmployerRows(RUN + "-a", DAN));
+        assertPaymentCount(1, DAN);
+
+        restoreCluster(backups);
+        payRows(createEmployerRows(RUN + "-b", EVE));
+        payRows(createEmployerRows(RUN + "-c", FAY));
+
+        assertPaymentCount(0, EVE);
+        assertPaymentCount(1, FAY);
+    }
+
+    private void setDefaultSettings(EmployerSettings settings, int expectedVersion) {
+        AdminRequest.Builder request = AdminRequest.newBuilder()
+                .setPayFile(PayFileRequest.newBuilder()
+                        .setEmployer(Employers.DEFAULT)
+                        .setPutEmployer(PayFileRequest.EmployerUpdate.newBuilder()
+                                .setSettings(settings)
+                                .setExpectedVersion(expectedVersion)));
+        assertThat(this.<Result<AdminReply>>awaitResult(
+                        onResult -> operator.sendToPrimary(HOME_SHARD, request, onResult)))
+                .isInstanceOf(Result.Success.class);
+    }
+
+    /** The final audit pays without a run. */
+    private void removeDefaultThreshold() {
+        setDefaultSettings(EmployerSettings.getDefaultInstance(), 1);
+    }
+
+    private Result<WrittenPayout> writeWithoutRun(Wage wage) {
+        return tryWrite(
+                createSession(), wage.createRow("", wage.deriveKey("single")).request());
+    }
+
+    @SeededTest
+    void appliesTheThresholdOfTheEmployerDefaultOnEveryShard(long seed) {
+        startPayroll(seed);
+        setDefaultSettings(SETTINGS, 0);
+
+        assertError(writeWithoutRun(ANN), ErrorCode.INVALID_REQUEST);
+        assertError(writeWithoutRun(BOB), ErrorCode.INVALID_REQUEST);
+        payRows(createRows("january", List.of(ANN, CYD)));
+        assertPaymentCount(0, ANN, BOB, CYD);
+
+        approveRun("january");
+        removeDefaultThreshold();
+        writeWithoutRun(BOB);
+        assertPaymentCount(1, ANN, BOB, CYD);
+    }
+
+    @SeededTest
+    void readsTheThresholdOfTheEmployerDefaultAgainAfterALoss(long seed) {
+        startLosingRecords(seed, OTHER_SHARD);
+        setDefaultSettings(SETTINGS, 0);
+
+        recoverShard(OTHER_SHARD);
+
+        assertError(writeWithoutRun(BOB), ErrorCode.INVALID_REQUEST);
+        removeDefaultThreshold();
+    }
+
+    @SeededTest
+    void announcesTheThresholdOfTheEmployerDefaultAgainAfterAFailover(long seed) {
+        startPayroll(seed);
+        PacketFilter queries = network.dropPackets(packet -> packet.envelope().hasWageQuery());
+        approver.addEmployer(Employers.DEFAULT, SETTINGS, _ -> {});
+        cluster.runFor(1_000);
+        cluster.getPrimary(HOME_SHARD).crash();
+        queries.remove();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertError(writeWithoutRun(BOB), ErrorCode.INVALID_REQUEST);
+        removeDefaultThreshold();
     }
 }

@@ -272,4 +272,17 @@ class EmployerTest extends PayFileScenario {
 
         assertThat(rerun.countCommittedRows()).as("committed rows of the rerun").isZero();
     }
+
+    @Test
+    void claimsNoPaymentInASealThatFindsAShardUnavailable() {
+        startPayroll(1);
+        payAs(NEAR, declareRun("december"), CYD);
+        cluster.runFor(1_000);
+        PacketFilter queries = network.dropPackets(
+                packet -> packet.envelope().hasWageQuery() && packet.envelope().getShard() == OTHER_SHARD);
+        assertThat(payAs(NEAR, declareRun("january"), ANN, BOB).isAdmitted()).isFalse();
+        queries.remove();
+
+        pay(declareRun("january"), ANN, BOB);
+    }
 }

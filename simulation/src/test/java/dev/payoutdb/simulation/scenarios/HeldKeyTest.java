@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -10,9 +9,11 @@ import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.workload.PayFileClient;
+import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Held runs that share a key with a payout without a run, which the home shard never sees. */
 class HeldKeyTest extends HoldScenario {
@@ -66,22 +67,73 @@ class HeldKeyTest extends HoldScenario {
         assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNotNull();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The admission reads the key's claim, but makes none",
-            withExceptions = AssertionError.class)
-    void paysAnAmendedWageWhoseKeyAnotherAccountUsesAfterTheAdmission() {
-        runSetUp(() -> {
-            startPayroll(1);
-            List<PayoutSubmission> amendment = holdAmendableWage();
-            assertThat(runClient(createClient(amendment).killAfterRows(0)).isAdmitted())
-                    .isTrue();
-            tryWrite(createSession(), BOB.createRow("", USED_KEY).request());
-            runClient(createClient(amendment));
-            cluster.runFor(LEAD_MS + 10_000);
-        });
+    @SeededTest
+    void paysAnAmendedWageWhoseKeyAnotherAccountUsesAfterTheAdmission(long seed) {
+        startPayroll(seed);
+        List<PayoutSubmission> amendment = holdAmendableWage();
+        assertThat(runClient(createClient(amendment).killAfterRows(0)).isAdmitted())
+                .isTrue();
+
+        assertError(tryWrite(createSession(), BOB.createRow("", USED_KEY).request()), ErrorCode.IDEMPOTENCY_CONFLICT);
+        runClient(createClient(amendment));
+        cluster.runFor(LEAD_MS + 10_000);
 
         assertPaymentCount(1, ANN);
+    }
+
+    @Test
+    void paysTheOriginalOfAnAmendmentThatAnotherEmployerHasClaimed() {
+        startPayroll(1);
+        List<PayoutSubmission> amendment = holdAmendableWage();
+        PayFile foreignFile = new PayFile(declareRun("friday").build(), List.of(ANN.createRow("friday", USED_KEY)))
+                .moveToEmployer("acme");
+        assertThat(runClient(new PayFileClient(clients, operator, foreignFile).killAfterRows(0))
+                        .isAdmitted())
+                .isTrue();
+
+        assertThat(runClient(createClient(amendment)).reply().getError().getMessage())
+                .contains("under another employer");
+        cluster.runFor(LEAD_MS + 10_000);
+
+        assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNotNull();
+    }
+
+    @SeededTest
+    void refusesTheKeyOfAnEmployersHeldRowInAPayoutWithoutARun(long seed) {
+        startPayroll(seed);
+        PayFile file = new PayFile(
+                        declareRun("friday").build(), createRows("friday", createSchedule(DAY_MS), List.of(ANN, BOB)))
+                .moveToEmployer("acme");
+        assertThat(runClient(new PayFileClient(clients, operator, file).killAfterRows(0))
+                        .isAdmitted())
+                .isTrue();
+
+        for (PayoutSubmission row : file.rows()) {
+            assertError(
+                    tryWrite(
+                            createSession(),
+                            row.request().toBuilder().clearSchedule().build()),
+                    ErrorCode.IDEMPOTENCY_CONFLICT);
+        }
+
+        assertPaymentCount(0, ANN, BOB);
+    }
+
+    @SeededTest
+    void rebuildsTheReservationsThatAnAccountsShardHasLost(long seed) {
+        startLosingRecords(seed, OTHER_SHARD);
+        // Bob's row is on the second page of the listing.
+        List<Wage> wages = new ArrayList<>(createWages("w", 1_100));
+        wages.add(BOB);
+        assertThat(runClient(createClient(createRows("friday", createSchedule(DAY_MS), wages))
+                                .killAfterRows(0))
+                        .isAdmitted())
+                .isTrue();
+
+        recoverShard(OTHER_SHARD);
+
+        assertError(writeWithoutRun(BOB), ErrorCode.IDEMPOTENCY_CONFLICT);
+        assertPaymentCount(0, BOB);
     }
 
     @SeededTest
@@ -127,21 +179,18 @@ class HeldKeyTest extends HoldScenario {
         assertPaymentCount(1, ANN);
     }
 
-    @Test
-    @ExpectedToFail(value = "Only a declared file reserves its keys", withExceptions = AssertionError.class)
-    void refusesTheKeyOfAFailedDatedRequestInAPayoutWithoutARun() {
-        runSetUp(() -> {
-            startPayroll(1);
-            PacketFilter writes =
-                    network.dropPackets(packet -> packet.envelope().hasWriteRequest());
-            this.<List<Result<WrittenPayout>>>awaitResult(onResults -> createSession()
-                    .submitFileRows(createRows("friday", createSchedule(DAY_MS), List.of(ANN)), false, onResults));
-            writes.remove();
-            assertThat(reviewRun("friday").rows()).hasSize(1);
-            cluster.runFor(10_000);
-            writeWithoutRun(ANN);
-            cluster.runFor(10_000);
-        });
+    @SeededTest
+    void refusesTheKeyOfAFailedDatedRequestInAPayoutWithoutARun(long seed) {
+        startPayroll(seed);
+        PacketFilter writes = network.dropPackets(packet -> packet.envelope().hasWriteRequest());
+        this.<List<Result<WrittenPayout>>>awaitResult(onResults -> createSession()
+                .submitFileRows(createRows("friday", createSchedule(DAY_MS), List.of(ANN)), false, onResults));
+        writes.remove();
+        assertThat(reviewRun("friday").rows()).hasSize(1);
+        cluster.runFor(10_000);
+
+        writeWithoutRun(ANN);
+        cluster.runFor(10_000);
 
         assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNull();
     }

@@ -2,24 +2,36 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminResult;
+import dev.payoutdb.core.proto.EmployerSettings;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
+import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.simulation.audit.ShardListing;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Approver;
 import dev.payoutdb.simulation.workload.Approver.Review;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.temporal.TemporalAdjusters;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -319,6 +331,77 @@ class PayDateTest extends HoldScenario {
 
         assertPaymentCount(0, ANN, BOB);
         approveRun("friday");
+        assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void reportsAReleasedRunWithUnsubmittedRowsUntilItIsComplete() {
+        startPayroll(1);
+        List<PayoutSubmission> rows = createRows("friday", createSchedule(2_000), List.of(ANN, BOB));
+        payAt("complete", createSchedule(2_000), CYD);
+        runClient(createClient(rows).killAfterRows(1));
+        cluster.runFor(15_000);
+        assertThat(listHomeConditions()).doesNotContain("pay_runs_incomplete");
+
+        advanceAllClocks(MINUTE_MS);
+        cluster.getPrimary(HOME_SHARD).crash();
+        cluster.runFor(20_000);
+        assertThat(listHomeConditions()).contains("pay_runs_incomplete");
+
+        payRows(rows);
+        cluster.runFor(15_000);
+        assertThat(listHomeConditions()).doesNotContain("pay_runs_incomplete");
+    }
+
+    @Test
+    void releasesAMovedPayDateByTheLeadTimeAndTellsTheAdapter() {
+        startPayroll(1, new ClusterConfig().set(Setting.BANK_LEAD_DAYS, 2));
+        EmployerSettings settings = EmployerSettings.newBuilder()
+                .setBankingCalendar("Sat/Sun")
+                .setClosedDayPolicy(EmployerSettings.ClosedDayPolicy.PRECEDING)
+                .build();
+        this.<PayFileReply>awaitResult(onReply -> approver.addEmployer(Employers.DEFAULT, settings, onReply));
+        long nowMs = SimulatedEventLoop.getTrueTimeMs(cluster.getWorld());
+        LocalDate sunday = LocalDate.ofEpochDay(nowMs / DAY_MS + 7).with(TemporalAdjusters.next(DayOfWeek.SUNDAY));
+        List<LocalDate> sentDates = new ArrayList<>();
+        bank.addSendObserver(
+                (_, request) -> PaySchedules.findEffectiveDate(request).ifPresent(sentDates::add));
+
+        payAt("sunday", PaySchedule.newBuilder().setPayDate(sunday.toString()).build(), ANN);
+
+        advanceAllClocks(sunday.minusDays(4).toEpochDay() * DAY_MS - nowMs - 10 * MINUTE_MS);
+        assertPaymentCount(0, ANN);
+        advanceAllClocks(20 * MINUTE_MS);
+        assertPaymentCount(1, ANN);
+        assertThat(sentDates).containsExactly(sunday.minusDays(2));
+    }
+
+    /** A payout of the export has its run and its date, and passes the home shard like any other. */
+    @SeededTest
+    void holdsASalvagedPayoutUntilItsReleaseTime(long seed) {
+        startLosingRecords(seed, OTHER_SHARD);
+        payAt("friday", createSchedule(DAY_MS), ANN, BOB);
+        recoverShard(OTHER_SHARD);
+        cluster.healAll();
+        cluster.runFor(TIMEOUT_MS / 2);
+        StoredPayout salvaged = Iterables.getOnlyElement(
+                ShardListing.read(cluster, operator, OTHER_SHARD).orElseThrow().salvage().values().stream()
+                        .flatMap(List::stream)
+                        .toList());
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), salvaged.getBody());
+
+        assertError(tryWrite(createSession(), request), ErrorCode.INVALID_REQUEST);
+        assertError(
+                tryWrite(createSession(), request.toBuilder().clearSchedule().build()), ErrorCode.IDEMPOTENCY_CONFLICT);
+        String payRunId = salvaged.getEvidence().getPayRunId();
+        assertThat(runClient(createClient(
+                                declareRun(payRunId).setSalvaged(true),
+                                List.of(new PayoutSubmission(request, payRunId, ""))))
+                        .countCommittedRows())
+                .isEqualTo(1);
+        assertPaymentCount(0, ANN, BOB);
+
+        advanceAllClocks(DAY_MS);
         assertPaymentCount(1, ANN, BOB);
     }
 }

@@ -245,27 +245,35 @@ abstract class PayFileScenario extends ForcedScenario {
         confirmAndSignOff();
     }
 
-    /** From now on, only the home shard's primary and the witnesses get that shard's records. */
     void startLosingHomeRecords(long seed) {
-        startPayroll(seed, new ClusterConfig().setOneRegionWitnesses());
-        network.dropPackets(
-                packet -> packet.isReplication() && packet.envelope().getShard() == HOME_SHARD);
+        startLosingRecords(seed, HOME_SHARD);
     }
 
-    /** Forces a failover of the home shard alone, to witnesses that lack its last records. */
     void recoverHomeShard() {
+        recoverShard(HOME_SHARD);
+    }
+
+    /** From now on, only the primary of {@code shard} and the witnesses get that shard's records. */
+    void startLosingRecords(long seed, int shard) {
+        startPayroll(seed, new ClusterConfig().setOneRegionWitnesses());
+        network.dropPackets(
+                packet -> packet.isReplication() && packet.envelope().getShard() == shard);
+    }
+
+    /** Forces a failover of {@code shard} alone, to witnesses that lack its last records. */
+    void recoverShard(int shard) {
         cluster.runFor(1_000);
-        Machine target = cluster.getNodes(HOME_SHARD).get(1);
-        network.dropPackets(packet -> packet.envelope().getShard() == HOME_SHARD
+        Machine target = cluster.getNodes(shard).get(1);
+        network.dropPackets(packet -> packet.envelope().getShard() == shard
                 && Stream.of(packet.source(), packet.destination())
                         .anyMatch(name ->
                                 getMachine(name).getSpec().witnessGroup().equals(ClusterConfig.MAIN_WITNESS_GROUP)
                                         && getMachine(name).getSpec().kind() == ProcessKind.WITNESS));
-        cluster.getPrimary(HOME_SHARD).destroy();
+        cluster.getPrimary(shard).destroy();
         cluster.runFor(3_000);
         operator.forceFailover(target, ClusterConfig.SPARE_WITNESS_GROUP);
-        runUntil("the forced epoch starts", () -> cluster.getModel(HOME_SHARD).getEpoch() > 1);
+        runUntil("the forced epoch starts", () -> cluster.getModel(shard).getEpoch() > 1);
         runUntil("the bank holds no request", bank::isSettled);
-        confirmAndSignOff(HOME_SHARD);
+        confirmAndSignOff(shard);
     }
 }

@@ -156,7 +156,7 @@ abstract class HoldCases {
                 "closed_day_policy",
                 "never",
                 "approval_thresholds",
-                List.of());
+                "none");
         valuesByField.forEach((field, value) -> assertThat(api.operator
                         .post("/v1/employers/default", Map.of("expected_version", 0, field, value))
                         .expectProblem(400, "invalid_request")

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.OriginTag;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Handover;
@@ -357,6 +358,7 @@ public final class Outbox implements StateListener {
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
             ByteString body = payout.getBody();
             checkState(!body.isEmpty(), "A member of the batch at position=%s has no body", batchPosition);
+            body = PaySchedules.applyMovedDate(body, payout.getEvidence().getHold());
             handover.addBodies(
                     sendsOrigins
                             ? OriginTag.create(context.getTopology().getClusterId(), payout.getEvidence())

@@ -9,7 +9,6 @@ import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredRunHold;
-import dev.payoutdb.core.proto.UnapprovedTotals;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.topology.Setting;
 import java.time.Duration;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a file that is being sealed is held, from its schedule, its new rows and its employer's thresholds. */
 final class FileHold {
-    private static final long HOUR_MS = 3_600_000;
-    private static final int THRESHOLD_HOURS = 24;
     /** The rebuild after a loss reads the payouts of the last 35 days, and must find those that are paid within the default window. */
     private static final int MAX_LEAD_DAYS = 31;
     /** Bounds the row of a hold, and each verdict about it. */
@@ -39,11 +36,14 @@ final class FileHold {
     private final Holds holds;
     private final StoredPayFile file;
     private final String payRunId;
+    private final int leadDayCount;
     private final Map<String, Long> amountsByCurrency = new TreeMap<>();
     private final List<WageClaim> amendedRows = new ArrayList<>(0);
+    private final List<WageClaim> amendments = new ArrayList<>(0);
     private PaySchedule schedule = PaySchedule.getDefaultInstance();
     private ReleaseTimes.ReleaseTime time = ReleaseTimes.ReleaseTime.NONE;
     private @Nullable Refusal scheduleRefusal;
+    private @Nullable Refusal rowRefusal;
     private long newRowCount;
     /** Whether each of some admitted files is within the duplicate window. */
     private final Map<Long, Boolean> isInWindowByFile = new HashMap<>();
@@ -52,6 +52,7 @@ final class FileHold {
         this.home = home;
         this.file = file;
         holds = home.holds();
+        leadDayCount = (int) home.context().getSetting(Setting.BANK_LEAD_DAYS);
         payRunId = file.getDeclaration().getPayRunId();
     }
 
@@ -115,13 +116,14 @@ final class FileHold {
             return;
         }
         EmployerSettings settings = home.book().getEmployer().getSettings();
+
         home.context()
                 .environment()
                 .loop()
                 .executeBlocking(
                         () -> {
                             try {
-                                time = ReleaseTimes.resolveSchedule(schedule, settings);
+                                time = ReleaseTimes.resolveSchedule(schedule, settings, leadDayCount);
                             } catch (InvalidPayoutException e) {
                                 scheduleRefusal = createScheduleRefusal(e.getMessage() + ".");
                             }
@@ -149,9 +151,39 @@ final class FileHold {
                 amountsByCurrency.merge(row.getCurrency(), row.getAmountMinor(), LongMath::saturatedAdd);
                 check.getAmendedRow()
                         .filter(_ -> amendedRows.size() <= MAX_AMENDED_ROWS)
-                        .ifPresent(amendedRows::add);
+                        .ifPresent(amended -> {
+                            amendedRows.add(amended);
+                            amendments.add(row);
+                        });
+                if (rowRefusal == null) {
+                    rowRefusal = createRowRefusal(check);
+                }
             }
         }
+    }
+
+    private static @Nullable Refusal createRowRefusal(RowCheck check) {
+        WageClaim row = check.getRow();
+        if (check.isRejected()) {
+            return createAmendmentRefusal(
+                    row,
+                    "That payout must be stored and either held in this run or cancelled, and the row needs an unused key.");
+        }
+        return !check.hasChangedKey()
+                ? null
+                : new Refusal(
+                        PayFileReply.Error.Code.PRECONDITION_FAILED,
+                        "idempotency_key",
+                        "An earlier row has the key %s with other values, so this file cannot be held. To change a held row, add one with a new key, and with the old key in replaces."
+                                .formatted(row.getIdempotencyKey()));
+    }
+
+    static Refusal createAmendmentRefusal(WageClaim row, String cause) {
+        return new Refusal(
+                PayFileReply.Error.Code.PRECONDITION_FAILED,
+                "replaces",
+                "The row with the key %s cannot replace %s. %s"
+                        .formatted(row.getIdempotencyKey(), row.getReplaces(), cause));
     }
 
     /** Returns why the file cannot be admitted now. A file without a new row changes nothing. */
@@ -167,7 +199,8 @@ final class FileHold {
                     : Optional.empty();
         }
         StoredRunHold hold = getHold();
-        if (hold.getOpenIdsCount() > 0 && hold.getReleaseAtMs() != time.releaseAtMs()) {
+        if (hold.getOpenIdsCount() > 0
+                && (hold.getReleaseAtMs() != time.releaseAtMs() || hasOtherEffectiveDate(hold))) {
             return Optional.of(new Refusal(
                     PayFileReply.Error.Code.PRECONDITION_FAILED,
                     PaySchedules.getFieldName(schedule),
@@ -178,6 +211,12 @@ final class FileHold {
         }
         return findAmendmentRefusal(hold)
                 .or(() -> hold.getReleaseAtMs() == time.releaseAtMs() ? Optional.empty() : findTimeRefusal());
+    }
+
+    private boolean hasOtherEffectiveDate(StoredRunHold hold) {
+        return !time.effectiveDate().isEmpty()
+                && !hold.getEffectiveDate().isEmpty()
+                && !time.effectiveDate().equals(hold.getEffectiveDate());
     }
 
     private Optional<Refusal> findAmendmentRefusal(StoredRunHold hold) {
@@ -212,15 +251,55 @@ final class FileHold {
             return Optional.empty();
         }
         return Optional.of(createScheduleRefusal(
-                "%s gives the release time %s, which must be less than %d days ahead, and less than 24 hours ago."
+                "%s%s gives the release time %s, which must be less than %d days ahead, and less than 24 hours ago."
                         .formatted(
                                 PaySchedules.describeSchedule(schedule),
+                                leadDayCount == 0 || schedule.getPayDate().isEmpty()
+                                        ? ""
+                                        : " with bank_lead_days=" + leadDayCount,
                                 Instant.ofEpochMilli(time.releaseAtMs()),
                                 MAX_LEAD_DAYS)));
     }
 
     private boolean mayRepeatLostOrders() {
         return home.context().getState().getLedgers().mayRepeatLostOrders();
+    }
+
+    private boolean needsApproval(StoredRunHold hold, EmployerSettings settings) {
+        // The lost records may have had this file, with its cancellation or with the totals that required its approval.
+        boolean mayBeRepeated = (time.releaseAtMs() != 0 || settings.hasApprovalThresholds()) && mayRepeatLostOrders();
+        return mayBeRepeated
+                || (hold.getOpenIdsCount() > 0 && hold.getNeedsApproval())
+                || (settings.hasApprovalThresholds()
+                        && new ThresholdTotals(home)
+                                .exceedsThresholds(amountsByCurrency, settings.getApprovalThresholds()));
+    }
+
+    /** Only a hold carries a moved pay date to the adapter. One that is due is released at the next check. */
+    private boolean mustWait(StoredRunHold hold) {
+        return hold.getOpenIdsCount() > 0
+                || !time.getMovedDate(schedule).isEmpty()
+                || time.releaseAtMs() > holds.getCommitLog().getWitnessTimeMs();
+    }
+
+    /** Returns whether an admission at this moment would hold the file. */
+    boolean needsHold() {
+        if (newRowCount == 0 || payRunId.isEmpty()) {
+            return false;
+        }
+        StoredRunHold hold = getHold();
+        return mustWait(hold) || needsApproval(hold, home.book().getEmployer().getSettings());
+    }
+
+    /** An approver and the totals of a hold rely on its rows, so it takes no file with a row that cannot become a payout. */
+    Optional<Refusal> findRowRefusal() {
+        return Optional.ofNullable(rowRefusal)
+                .filter(_ -> !file.getDeclaration().getSalvaged() && needsHold());
+    }
+
+    /** Returns the new rows that amend a held one. */
+    List<WageClaim> getAmendments() {
+        return amendments;
     }
 
     /** Holds the {@code admitted} file if it is not due yet, needs an approval, or joins held files. */
@@ -230,13 +309,11 @@ final class FileHold {
         }
         EmployerSettings settings = home.book().getEmployer().getSettings();
         StoredRunHold hold = getHold();
-        boolean isOpen = hold.getOpenIdsCount() > 0;
-        // The lost records may have had this file, with its cancellation or with the totals that required its approval.
-        boolean mayBeRepeated = (time.releaseAtMs() != 0 || settings.hasApprovalThresholds()) && mayRepeatLostOrders();
-        boolean needsApproval = mayBeRepeated
-                || (isOpen && hold.getNeedsApproval())
-                || (settings.hasApprovalThresholds() && !addUnapprovedAmounts(settings.getApprovalThresholds()));
-        if (needsApproval || isOpen || time.releaseAtMs() > holds.getCommitLog().getWitnessTimeMs()) {
+        boolean needsApproval = needsApproval(hold, settings);
+        if (!needsApproval && settings.hasApprovalThresholds()) {
+            new ThresholdTotals(home).addAmounts(amountsByCurrency);
+        }
+        if (needsApproval || mustWait(hold)) {
             holds.holdFile(
                     home.book(),
                     admitted,
@@ -250,40 +327,5 @@ final class FileHold {
                             amountsByCurrency,
                             amendedRows));
         }
-    }
-
-    /** Counts the new rows in the employer's total of the last 24 hours, unless they would raise it above a threshold. */
-    private boolean addUnapprovedAmounts(EmployerSettings.ApprovalThresholds thresholds) {
-        String employer = home.book().getEmployerName();
-        // One wrong clock can neither end an hour early, nor date an amount back.
-        long oldestHour = holds.getCommitLog().getWitnessTimeMs() / HOUR_MS - THRESHOLD_HOURS;
-        long currentHour = Math.max(
-                        holds.getCommitLog().getEstimatedTimeMs(),
-                        home.context().getWallClockMs())
-                / HOUR_MS;
-        UnapprovedTotals.Builder totals = UnapprovedTotals.newBuilder();
-        UnapprovedTotals.Hour.Builder current =
-                UnapprovedTotals.Hour.newBuilder().setHoursSince1970(currentHour);
-        Map<String, Long> sums = new TreeMap<>(amountsByCurrency);
-        for (UnapprovedTotals.Hour hour :
-                holds.getBook().getUnapprovedTotals(employer).getHoursList()) {
-            if (hour.getHoursSince1970() >= oldestHour) {
-                sums.replaceAll(
-                        (currency, sum) -> LongMath.saturatedAdd(sum, hour.getAmountsByCurrencyOrDefault(currency, 0)));
-                if (hour.getHoursSince1970() == currentHour) {
-                    current.mergeFrom(hour);
-                } else {
-                    totals.addHours(hour);
-                }
-            }
-        }
-        if (sums.entrySet().stream()
-                .anyMatch(sum -> sum.getValue() > thresholds.getAmountsByCurrencyOrDefault(sum.getKey(), 0))) {
-            return false;
-        }
-        amountsByCurrency.forEach((currency, amount) ->
-                current.putAmountsByCurrency(currency, current.getAmountsByCurrencyOrDefault(currency, 0) + amount));
-        holds.getBook().putUnapprovedTotals(employer, totals.addHours(current).build());
-        return true;
     }
 }

@@ -14,6 +14,7 @@ import dev.payoutdb.server.node.payfiles.WageClient.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * concurrent seals with a common wage, at least one sees the other. The younger then waits for the older, and begins a new
  * attempt. So the oldest seal is never delayed, and seals without a common wage or run do not wait.
  *
- * <p>A declared file that is dated, or of an employer other than default, gets its {@link PaymentClaims} between its verdict and its admission.
+ * <p>Between its verdict and its admission, a file claims its amendments, and gets its {@link PaymentClaims} if it needs them.
  *
  * <p>A failover ends the attempt, whose claims then count for nothing. The client's next request begins another.
  */
@@ -265,8 +266,7 @@ final class FileSeal {
                             "Shard %d is unavailable, and the comparison needs its payouts.".formatted(shard)));
         }
 
-        private boolean failIfHoldRefuses() {
-            Optional<FileHold.Refusal> refusal = hold.findRefusal();
+        private boolean failIfRefused(Optional<FileHold.Refusal> refusal) {
             refusal.ifPresent(found -> fail(found.code(), found.field(), found.message()));
             return refusal.isPresent();
         }
@@ -278,7 +278,7 @@ final class FileSeal {
                 fail(Code.PRECONDITION_FAILED, "control_total", mismatch.get());
                 return;
             }
-            if (failIfHoldRefuses()) {
+            if (failIfRefused(hold.findRefusal())) {
                 return;
             }
             StoredPayFile.Builder result = book.getFile(fileNumber).toBuilder();
@@ -292,15 +292,17 @@ final class FileSeal {
                 }
             } else if (isBlocked()) {
                 result.setState(State.REFUSED);
+            } else if (failIfRefused(hold.findRowRefusal())) {
+                return;
             } else if (isDryRun()) {
                 result.setState(State.PASSED);
             } else if (needsPaymentClaims()) {
-                claimPayments(0, new ArrayList<>(), () -> {
-                    // The run may have been released meanwhile.
-                    if (!failIfHoldRefuses()) {
+                claimAmendments(() -> claimPayments(0, new ArrayList<>(), () -> {
+                    // The run may have been released, or held, meanwhile.
+                    if (!failIfRefused(hold.findRefusal().or(hold::findRowRefusal))) {
                         admitFile(result);
                     }
-                });
+                }));
                 return;
             } else {
                 admitFile(result);
@@ -309,10 +311,42 @@ final class FileSeal {
             finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
         }
 
-        /** The router claims all rows of an implicit file, before it writes any. */
+        /** The router claims the payments of an implicit file before it writes any, but it reserves no key. */
         private boolean needsPaymentClaims() {
-            return file.getOrigin() == Origin.DECLARED
-                    && (!file.getId().getEmployer().isEmpty() || hold.getReleaseAtMs() != 0);
+            return file.getId().getEmployer().isEmpty()
+                    ? hold.needsHold()
+                    : file.getOrigin() == Origin.DECLARED
+                            || !hold.getAmendments().isEmpty();
+        }
+
+        /** The release cancels what an amendment replaces. So nothing may take the amendment's key or payment after the admission. */
+        private void claimAmendments(Runnable onClaimed) {
+            List<WageClaim> amendments = hold.getAmendments();
+            if (amendments.isEmpty()) {
+                onClaimed.run();
+                return;
+            }
+            Runnable claimPayments = () -> home.shards()
+                    .claimStoppedPayments(
+                            amendments,
+                            refuseConflicts("It was sent under another employer. Give it another key.", onClaimed),
+                            this::reportUnavailable);
+            home.shards()
+                    .claimKeys(
+                            amendments,
+                            refuseConflicts("Another account has its key.", claimPayments),
+                            this::reportUnavailable);
+        }
+
+        private Consumer<Set<WageClaim>> refuseConflicts(String cause, Runnable onNone) {
+            return conflicts -> queueStep(1, () -> {
+                if (!failIfRefused(hold.getAmendments().stream()
+                        .filter(conflicts::contains)
+                        .findFirst()
+                        .map(row -> FileHold.createAmendmentRefusal(row, cause)))) {
+                    onNone.run();
+                }
+            });
         }
 
         /** Claims {@code batch} and the rows from {@code firstIndex}. A row that another employer has is refused when it is submitted. */

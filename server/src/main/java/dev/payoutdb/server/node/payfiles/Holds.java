@@ -58,6 +58,7 @@ final class Holds {
     private final HomeRows rows;
     private final HoldBook book;
     private final HoldServer server;
+    private final ReleaseCheck releaseCheck;
     private final BooleanSupplier mayDecide;
     private final WageImport wageImport;
     private final SequencedSet<HoldQuery.Question> unknownHolds = new LinkedHashSet<>();
@@ -81,9 +82,11 @@ final class Holds {
         wageImport = homes.wageImport;
         book = new HoldBook(rows, context.getState(), wageImport::getRequiredEpoch);
         server = new HoldServer(context, commitLog, rows, book, this::importHold);
+        releaseCheck = new ReleaseCheck(homes, scope, commitLog);
     }
 
     void start() {
+        releaseCheck.start();
         scope.schedule(CHECK_INTERVAL_MS, this::releaseDueRuns);
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
     }
@@ -137,6 +140,9 @@ final class Holds {
      */
     void holdFile(PayFileBook files, StoredPayFile.Builder file, long holdId, HeldFile added) {
         String payRunId = file.getDeclaration().getPayRunId();
+        if (!files.getEmployer().getHasHolds()) {
+            files.updateEmployer(employer -> employer.setHasHolds(true));
+        }
         StoredRunFiles run = files.getRun(payRunId);
         files.updateRun(
                 payRunId,
@@ -161,7 +167,10 @@ final class Holds {
             hold.setCancelledBy(run.getCancelledBy());
             rows.awaitCommit(() -> server.announceHolds(List.of(id), false));
         }
-        file.setHold(PayoutHold.newBuilder().setId(id).setReleaseAtMs(hold.getReleaseAtMs()))
+        file.setHold(PayoutHold.newBuilder()
+                        .setId(id)
+                        .setReleaseAtMs(hold.getReleaseAtMs())
+                        .setMovedPayDate(added.time().getMovedDate(added.schedule())))
                 .setPreviousHeldFileNumber(hold.getLastFileNumber());
         byte[] filesHash = Hashing.sha256()
                 .hashBytes(
@@ -272,6 +281,7 @@ final class Holds {
                     .setReleasedAtMs(commitLog.getEstimatedTimeMs()));
         }
         rows.awaitCommit(() -> server.announceHolds(before.getOpenIdsList(), isApproval));
+        releaseCheck.addRun(payRunId);
         return putHold(payRunId, before, hold.clearOpenIds());
     }
 
@@ -336,13 +346,17 @@ final class Holds {
                     Severity.CRITICAL,
                     "shard " + context.shard(),
                     "Pay runs are past their release time, and await an approval. The first are: %s."
-                            .formatted(String.join(
-                                    ", ",
-                                    Lists.transform(
-                                            overdueIds,
-                                            id -> "%s of the employer %s"
-                                                    .formatted(Employers.toLocalId(id), Employers.parseEmployer(id))))),
+                            .formatted(describeRuns(overdueIds)),
                     "Have each approved or cancelled. 'payoutdb pay-run held' lists an employer's.");
+        }
+        if (!releaseCheck.getIncompleteRunIds().isEmpty()) {
+            sink.add(
+                    "pay_runs_incomplete",
+                    Severity.CRITICAL,
+                    "shard " + context.shard(),
+                    "Released pay runs have admitted rows that were never submitted. The first are: %s."
+                            .formatted(describeRuns(releaseCheck.getIncompleteRunIds())),
+                    "Run each one's file again, or cancel the run. 'payoutdb pay-run show' counts the missing rows.");
         }
         // The time is 0 until the first scan.
         if (nextDueAtMs != 0 && nextDueAtMs < commitLog.getEstimatedTimeMs() - OVERDUE_AFTER_MS) {
@@ -353,5 +367,13 @@ final class Holds {
                     "A pay run was due at %s, and is not released.".formatted(Instant.ofEpochMilli(nextDueAtMs)),
                     "A release needs the clocks of two witnesses, so check those. After a restore or a forced failover, it also needs every shard.");
         }
+    }
+
+    private static String describeRuns(List<String> payRunIds) {
+        return String.join(
+                ", ",
+                Lists.transform(
+                        payRunIds,
+                        id -> "%s of the employer %s".formatted(Employers.toLocalId(id), Employers.parseEmployer(id))));
     }
 }

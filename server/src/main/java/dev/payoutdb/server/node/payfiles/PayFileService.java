@@ -16,9 +16,12 @@ import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.PayFileRequest.FindingListing;
 import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.StoredEmployer;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageReply;
+import dev.payoutdb.core.proto.WriteAdmission;
+import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.server.node.admin.AdminResults;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -50,6 +53,7 @@ public final class PayFileService {
     private final Homes homes;
     private final EmployerRegistry employers;
     private final PaymentClaims paymentClaims;
+    private final DefaultRules defaultRules;
     private final Map<PayFileId, DeclaredFiles.PendingSeal> pendingSeals = new HashMap<>();
     private final HomeRebuild rebuild;
     private long openBytes;
@@ -73,7 +77,8 @@ public final class PayFileService {
                         && context.getState().permits(ShardOperation.READ_ROWS));
         homes = new Homes(context, scope, commitLog, rows, this::maySeal);
         employers = new EmployerRegistry(homes);
-        paymentClaims = new PaymentClaims(homes, commitLog, appender);
+        defaultRules = new DefaultRules(homes);
+        paymentClaims = new PaymentClaims(homes, commitLog, appender, defaultRules);
         rebuild = new HomeRebuild(homes, scope);
     }
 
@@ -82,9 +87,9 @@ public final class PayFileService {
         return paymentClaims.isClaimedByOther(request);
     }
 
-    /** Returns whether a dated file has the key and the account of {@code request}. */
-    public boolean isKeyReserved(PayoutRequest request) {
-        return paymentClaims.isKeyReserved(request);
+    /** Returns why {@code request}, which names no run, may not create a payout. */
+    public Optional<WriteResult.Outcome> findRefusalWithoutRun(PayoutRequest request, WriteAdmission admission) {
+        return defaultRules.findRefusal(request, admission.getIsReissue());
     }
 
     /** Returns false until the payment claims that a restore or a forced failover has lost are rebuilt. */
@@ -96,6 +101,7 @@ public final class PayFileService {
         rows.queueTask(1, () -> CancellationIndexer.resumeIndexing(homes));
         rows.queueTask(1, rebuild::startIfHome);
         rows.queueTask(1, () -> paymentClaims.rebuildClaims(scope));
+        rows.queueTask(1, defaultRules::resumeAnnouncement);
         new FileExpiry(homes, scope).start();
         homes.holds.start();
     }
@@ -104,19 +110,14 @@ public final class PayFileService {
         homes.holds.getServer().receiveQuery(peer, envelope);
     }
 
-    /** A refusal gets no reply, so the home shard repeats its query. */
-    public void receiveClaimQuery(String peer, Envelope envelope) {
-        PayFileRequest request = PayFileRequest.newBuilder()
-                .setClaimPayments(envelope.getWageQuery().getClaimPayments())
-                .build();
-        handleRequest(request, reply -> {
+    /** A refusal gets no reply, so the asking shard repeats its query. */
+    public void receiveShardRequest(String peer, Envelope envelope) {
+        handleRequest(envelope.getWageQuery().getRequest(), reply -> {
             if (reply.hasPayFile()) {
                 context.send(
                         peer,
                         Protos.createReply(envelope)
-                                .setWageReply(WageReply.newBuilder()
-                                        .addAllConflictIndexes(
-                                                reply.getPayFile().getConflictIndexesList())));
+                                .setWageReply(WageReply.newBuilder().setReply(reply.getPayFile())));
             }
         });
     }
@@ -145,12 +146,14 @@ public final class PayFileService {
                 .setResult(AdminResult.getDefaultInstance())
                 .setPayFile(content));
         Runnable refuseSeal = () -> onComplete.accept(createSealRefusal());
-        if (request.hasClaimPayments()) {
-            if (paymentClaims.mayClaim()) {
-                paymentClaims.claimPayments(request.getClaimPayments(), reply);
-            } else {
-                refuseSeal.run();
-            }
+        if ((request.hasClaimPayments() || request.hasClaimKeys()) && !paymentClaims.mayClaim()) {
+            refuseSeal.run();
+        } else if (request.hasClaimPayments()) {
+            paymentClaims.claimPayments(request.getClaimPayments(), reply);
+        } else if (request.hasClaimKeys()) {
+            paymentClaims.claimKeys(request.getClaimKeys(), reply);
+        } else if (request.hasRefreshDefaultSettings()) {
+            defaultRules.refreshSettings(() -> rows.awaitCommit(() -> reply.accept(PayFileReply.getDefaultInstance())));
         } else if (request.hasListEmployers()
                 || request.hasListRuns()
                 || request.hasGetEmployer()
@@ -162,6 +165,7 @@ public final class PayFileService {
                     .build());
         } else {
             int rowCount = request.getCountKeys().getIdempotencyKeysCount()
+                    + request.getAdmit().getKeysWithoutRunCount()
                     + request.getListHeldRows().getLimit()
                     + request.getUpload().getPagesCount() * WageClaims.PAGE_ROW_COUNT / 10;
             rows.queueTask(rowCount, () -> {
@@ -224,7 +228,12 @@ public final class PayFileService {
         Consumer<PayFileReply.Builder> replyAfterCommit =
                 content -> rows.awaitCommit(() -> reply.accept(content.build()));
         if (request.hasPutEmployer()) {
-            replyAfterCommit.accept(employers.putEmployer(home.book(), request.getPutEmployer()));
+            PayFileReply.Builder content = employers.putEmployer(home.book(), request.getPutEmployer());
+            if (request.getEmployer().equals(Employers.DEFAULT) && !content.hasError()) {
+                rows.awaitCommit(() -> defaultRules.announceSettings(() -> reply.accept(content.build())));
+            } else {
+                replyAfterCommit.accept(content);
+            }
             rebuild.startIfHome();
             return;
         }
@@ -282,11 +291,22 @@ public final class PayFileService {
                         .count());
     }
 
+    private static boolean isKeyOfHeldFile(Home home, String idempotencyKey) {
+        return home.index().readManifest(idempotencyKey).live().stream()
+                .anyMatch(claim -> home.book().isAdmitted(claim)
+                        && home.book().getHold(claim).getId() != 0);
+    }
+
     private void admitRuns(Home home, PayFileRequest.Admission request, Consumer<PayFileReply> reply, Runnable refuse) {
+        StoredEmployer employer = home.book().getEmployer();
         PayFileReply.Builder content = PayFileReply.newBuilder()
-                .setRequiresPayRun(home.book().getEmployer().getSettings().hasApprovalThresholds());
+                .setRequiresPayRun(employer.getSettings().hasApprovalThresholds());
+        for (int index = 0; employer.getHasHolds() && index < request.getKeysWithoutRunCount(); index++) {
+            if (isKeyOfHeldFile(home, request.getKeysWithoutRun(index))) {
+                content.addConflictIndexes(index);
+            }
+        }
         if (request.getRunsCount() == 0) {
-            // Payouts without a run need only their employer.
             rows.awaitCommit(() -> reply.accept(content.build()));
             return;
         }

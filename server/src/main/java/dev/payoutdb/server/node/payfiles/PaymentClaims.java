@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.WageClaims;
+import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileRequest.RunRows;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * an account, an amount and a destination, as the employer writes them. Its claim is on the shard that would hold it as a payout of
  * the employer default, whose payouts therefore need no claim. A row of any employer that has no payout is claimed again when it is corrected.
  *
- * <p>A dated file of default instead reserves each row's key for its account, because a payout without a run bypasses the home shard.
+ * <p>A held file of default instead has {@link DefaultRules} reserve its keys.
  */
 final class PaymentClaims {
     private static final ByteString KEY_PREFIX = ByteString.copyFrom(new byte[] {HomeTable.PERMANENT_KEY_PREFIX, 0});
@@ -40,16 +41,16 @@ final class PaymentClaims {
     private final ShardState state;
     private final CommitLog commitLog;
     private final PayoutAppender appender;
+    private final DefaultRules defaultRules;
 
     /** Null until the first use, which follows the application of the previous epoch's tail. */
     private @Nullable Boolean hasClaims;
 
-    private @Nullable Boolean hasReservedKeys;
-
     /** A forced epoch has a primary of its own, so this never becomes false again. */
     private boolean isRebuilt;
 
-    PaymentClaims(Homes homes, CommitLog commitLog, PayoutAppender appender) {
+    PaymentClaims(Homes homes, CommitLog commitLog, PayoutAppender appender, DefaultRules defaultRules) {
+        this.defaultRules = defaultRules;
         this.homes = homes;
         rows = homes.rows;
         state = homes.context.getState();
@@ -95,7 +96,8 @@ final class PaymentClaims {
                         .setWithoutRunSinceMs(sinceMs)
                         .build(),
                 wages -> wages.forEach(wage -> claimPayment(wage.getClaim())),
-                () -> homes.updateShardRow(shard -> shard.setPaymentClaimsEpoch(lossEpoch)));
+                () -> defaultRules.rebuildRules(
+                        () -> homes.updateShardRow(shard -> shard.setPaymentClaimsEpoch(lossEpoch))));
     }
 
     /** Returns whether {@code request} is of the employer default, and another employer has claimed its payment. */
@@ -106,28 +108,6 @@ final class PaymentClaims {
         }
         ByteString owner = rows.getRow(createKey(WageClaims.create(request, "")));
         return !owner.isEmpty() && !owner.equals(DEFAULT_OWNER);
-    }
-
-    /** Returns whether a dated file has the key and the account of {@code request}. */
-    boolean isKeyReserved(PayoutRequest request) {
-        return hasReservedKeys()
-                && !rows.getRow(createReservationKey(request.getIdempotencyKey(), request.getAccountId()))
-                        .isEmpty();
-    }
-
-    private boolean hasReservedKeys() {
-        if (hasReservedKeys == null) {
-            hasReservedKeys = Homes.readShardRow(rows).getHasReservedKeys();
-        }
-        return hasReservedKeys;
-    }
-
-    private void reserveKey(WageClaim row) {
-        if (!hasReservedKeys()) {
-            hasReservedKeys = true;
-            Homes.updateShardRow(rows, shard -> shard.setHasReservedKeys(true));
-        }
-        rows.putRow(createReservationKey(row.getIdempotencyKey(), row.getAccountId()), DEFAULT_OWNER);
     }
 
     private boolean hasClaims() {
@@ -152,13 +132,31 @@ final class PaymentClaims {
                         WageClaim payment = payments.get(index);
                         if (!request.getAreStopped()
                                 && Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT)) {
-                            reserveKey(payment);
+                            defaultRules.reserveKey(payment);
                         } else if (!claimPayment(payment)) {
                             reply.addConflictIndexes(index);
                         }
                     }
                     rows.awaitCommit(() -> onCommitted.accept(reply.build()));
                 }));
+    }
+
+    /** Binds the key of each row of {@code request} to its account, and replies with the indexes of those that another account has. */
+    void claimKeys(RunRows request, Consumer<PayFileReply> onCommitted) {
+        rows.queueTask(request.getRowsCount(), () -> {
+            PayFileReply.Builder reply = PayFileReply.newBuilder();
+            for (int index = 0; index < request.getRowsCount(); index++) {
+                WageClaim row = request.getRows(index);
+                KeyClaim claim = KeyClaim.newBuilder()
+                        .setIdempotencyKey(row.getIdempotencyKey())
+                        .setAccountId(row.getAccountId())
+                        .build();
+                if (!appender.claimKey(claim).accountId().equals(row.getAccountId())) {
+                    reply.addConflictIndexes(index);
+                }
+            }
+            commitLog.awaitAllApplied(() -> onCommitted.accept(reply.build()));
+        });
     }
 
     private boolean hasUnappliedDefaultPayout(WageClaim payment) {
@@ -208,12 +206,7 @@ final class PaymentClaims {
         return hashKey(text, payment.getDestinationHash());
     }
 
-    /** The hash is stored, so its input must never change. */
-    private static ByteString createReservationKey(String idempotencyKey, String accountId) {
-        return hashKey(idempotencyKey + "\0" + accountId, ByteString.EMPTY);
-    }
-
-    private static ByteString hashKey(String text, ByteString suffix) {
+    static ByteString hashKey(String text, ByteString suffix) {
         byte[] hash = Hashing.sha256()
                 .newHasher()
                 .putString(text, StandardCharsets.UTF_8)

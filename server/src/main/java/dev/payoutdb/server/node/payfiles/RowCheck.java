@@ -79,11 +79,7 @@ final class RowCheck {
     /** The held row of the same run that this row replaces, with its hold. */
     private @Nullable WageClaim amended;
 
-    /** The answers about a row that may be an amendment, which arrive from two shards in any order. */
-    private WageReply.@Nullable Result chainResult;
-
-    private WageReply.@Nullable Result keyClaimResult;
-
+    private boolean hasChangedKey;
     private boolean isKnown;
     private boolean isInRun;
     private boolean isDeclaredInRun;
@@ -113,9 +109,6 @@ final class RowCheck {
         if (lookup == null) {
             return List.of();
         }
-        if (!row.getReplaces().isEmpty() && getRunHold().getOpenIdsCount() > 0) {
-            return createAmendmentQuestions(lookup);
-        }
         List<Question> questions = new ArrayList<>(List.of(new Question(lookup, this::receiveChain)));
         if (match != null) {
             for (Match version : home.corrections()
@@ -134,30 +127,6 @@ final class RowCheck {
     private StoredRunHold getRunHold() {
         String payRunId = getDeclaration().getPayRunId();
         return home.holds().getBook().getHold(payRunId, book.getRun(payRunId));
-    }
-
-    /** The home shard does not know the keys of payouts without a run, so it also asks the claim shard of the row's key. */
-    private List<Question> createAmendmentQuestions(Lookup chainLookup) {
-        Lookup keyClaimLookup = Lookup.newBuilder()
-                .setSubject(Subject.FOREIGN_KEY_CLAIM)
-                .setIdempotencyKey(row.getIdempotencyKey())
-                .setAccountId(row.getAccountId())
-                .build();
-        return List.of(
-                new Question(chainLookup, result -> {
-                    chainResult = result;
-                    receiveChainIfComplete();
-                }),
-                new Question(keyClaimLookup, result -> {
-                    keyClaimResult = result;
-                    receiveChainIfComplete();
-                }));
-    }
-
-    private void receiveChainIfComplete() {
-        if (chainResult != null && keyClaimResult != null) {
-            receiveChain(chainResult);
-        }
     }
 
     private Optional<Lookup> createChainLookup() {
@@ -254,8 +223,6 @@ final class RowCheck {
                 .orElse(null);
         // A row with a used key can get no payout, so it must not cancel the original.
         if (held == null
-                || keyClaimResult == null
-                || keyClaimResult.getFound()
                 || index.readManifest(row.getIdempotencyKey()).live().stream().anyMatch(book::isAdmitted)) {
             return;
         }
@@ -437,6 +404,12 @@ final class RowCheck {
 
     /** The key is in another file, but may have no payout. So the row is compared like a new one, and keeps that file's link. */
     private void compareUsedKey(Claims manifest, List<WageClaim> sameKeyClaims) {
+        // A rebuilt claim may lack values, and a cancelled run's key may be unused.
+        hasChangedKey = sameKeyClaims.stream()
+                .anyMatch(other -> !WageClaims.matchesAdmitted(row, other)
+                        && !other.getIsRejected()
+                        && book.getFile(other).getOrigin() != Origin.REBUILT
+                        && !book.getRun(book.getPayRunId(other)).hasCancelledBy());
         // The run could neither count nor cancel another run's payout, so adding the row would leave it incomplete for
         // good.
         if (getDeclaration().getAddRows() && attempt.getRun().getKeyCount() > 0 && !isInRun) {
@@ -703,6 +676,16 @@ final class RowCheck {
     /** Returns whether an admitted file of the run has the same row. */
     boolean isKnown() {
         return isKnown;
+    }
+
+    /** Returns whether an earlier row, which has or will get the payout, has this key with other values. */
+    boolean hasChangedKey() {
+        return hasChangedKey;
+    }
+
+    /** Returns whether the row's own {@code replaces} is invalid. */
+    boolean isRejected() {
+        return claim.getIsRejected();
     }
 
     boolean isCorrection() {

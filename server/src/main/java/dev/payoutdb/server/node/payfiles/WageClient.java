@@ -5,6 +5,8 @@ import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.PayFileReply;
+import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.PayFileRequest.RunRows;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageQuery;
@@ -17,15 +19,19 @@ import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Asks the primaries of the shards about their payouts, and has them claim payments. */
 final class WageClient {
@@ -34,6 +40,8 @@ final class WageClient {
 
     /** Outlasts an automatic failover. */
     private static final long LOOKUP_TIMEOUT_MS = 6_000;
+    /** How long an answered claim counts as the proof that its shard is available. */
+    private static final long CLAIM_PROOF_MS = 500;
 
     record Question(Lookup lookup, Consumer<WageReply.Result> onResult) {}
 
@@ -44,6 +52,8 @@ final class WageClient {
 
     /** The node of each shard that answered last. */
     private final Map<Integer, String> primariesByShard = new HashMap<>();
+
+    private final Map<Integer, Long> claimTimesByShard = new HashMap<>();
 
     WageClient(ShardContext context, Scope scope) {
         this.context = context;
@@ -62,7 +72,6 @@ final class WageClient {
         questions.stream()
                 .collect(Collectors.groupingBy(
                         question -> question.lookup().getSubject() == Subject.MANIFEST_KEY
-                                        || question.lookup().getSubject() == Subject.FOREIGN_KEY_CLAIM
                                 ? shardMap.getClaimShard(question.lookup().getIdempotencyKey())
                                 : shardMap.getAccountShard(question.lookup().getAccountId()),
                         TreeMap::new,
@@ -79,36 +88,94 @@ final class WageClient {
 
     /** Claims those of {@code payments} that no other employer has, and calls exactly one of the callbacks. */
     void claimPayments(List<WageClaim> payments, Runnable onCommitted, IntConsumer onUnavailable) {
-        sendClaims(payments, false, _ -> onCommitted.run(), onUnavailable);
+        sendClaims(
+                payments,
+                this::getPaymentShard,
+                PayFileRequest.Builder::setClaimPayments,
+                _ -> onCommitted.run(),
+                onUnavailable);
     }
 
-    /** As {@link #claimPayments}, for cancelled rows without a payout. {@code onCommitted} gets those that another employer has. */
+    /** As {@link #claimPayments}, also for rows of the employer default. {@code onCommitted} gets those that another employer has. */
     void claimStoppedPayments(
             List<WageClaim> payments, Consumer<Set<WageClaim>> onCommitted, IntConsumer onUnavailable) {
-        sendClaims(payments, true, onCommitted, onUnavailable);
+        sendClaims(
+                payments,
+                this::getPaymentShard,
+                (request, rows) -> request.setClaimPayments(rows.setAreStopped(true)),
+                onCommitted,
+                onUnavailable);
     }
 
+    /** Binds the key of each of {@code rows} to its account. {@code onCommitted} gets those whose key another account has. */
+    void claimKeys(List<WageClaim> rows, Consumer<Set<WageClaim>> onCommitted, IntConsumer onUnavailable) {
+        sendClaims(
+                rows,
+                row -> context.getTopology().getShardMap().getClaimShard(row.getIdempotencyKey()),
+                PayFileRequest.Builder::setClaimKeys,
+                onCommitted,
+                onUnavailable);
+    }
+
+    private int getPaymentShard(WageClaim payment) {
+        return context.getTopology().getShardMap().getPaymentShard(payment.getAccountId());
+    }
+
+    /** A claim is permanent. So none is sent until each of several shards has shown that it accepts claims. */
     private void sendClaims(
-            List<WageClaim> payments,
-            boolean areStopped,
+            List<WageClaim> rows,
+            Function<WageClaim, Integer> getShard,
+            BiFunction<PayFileRequest.Builder, RunRows.Builder, PayFileRequest.Builder> setOperation,
             Consumer<Set<WageClaim>> onCommitted,
             IntConsumer onUnavailable) {
-        ShardMap shardMap = context.getTopology().getShardMap();
         Set<WageClaim> conflicts = new HashSet<>();
+        BiFunction<Integer, List<WageClaim>, Call> createCall = (shard, page) -> new Call(
+                shard,
+                WageQuery.newBuilder()
+                        .setRequest(setOperation.apply(
+                                PayFileRequest.newBuilder(),
+                                RunRows.newBuilder().addAllRows(page))),
+                reply -> {
+                    claimTimesByShard.put(shard, context.environment().loop().monotonicMillis());
+                    reply.getReply().getConflictIndexesList().forEach(index -> conflicts.add(page.get(index)));
+                });
+        Map<Integer, List<WageClaim>> rowsByShard =
+                rows.stream().collect(Collectors.groupingBy(getShard, TreeMap::new, Collectors.toList()));
+        List<Call> probes = new ArrayList<>();
         List<Call> calls = new ArrayList<>();
-        payments.stream()
-                .collect(Collectors.groupingBy(
-                        payment -> shardMap.getPaymentShard(payment.getAccountId()), TreeMap::new, Collectors.toList()))
-                .forEach((shard, ownPayments) -> Lists.partition(ownPayments, WageClaims.PAGE_ROW_COUNT)
-                        .forEach(page -> calls.add(new Call(
-                                shard,
-                                WageQuery.newBuilder()
-                                        .setClaimPayments(RunRows.newBuilder()
-                                                .addAllRows(page)
-                                                .setAreStopped(areStopped)),
-                                reply -> reply.getConflictIndexesList()
-                                        .forEach(index -> conflicts.add(page.get(index)))))));
-        sendCalls(calls, () -> onCommitted.accept(conflicts), onUnavailable);
+        long oldestProofMs = context.environment().loop().monotonicMillis() - CLAIM_PROOF_MS;
+        rowsByShard.forEach((shard, ownRows) -> {
+            if (rowsByShard.size() > 1 && claimTimesByShard.getOrDefault(shard, Long.MIN_VALUE) < oldestProofMs) {
+                probes.add(createCall.apply(shard, List.of()));
+            }
+            Lists.partition(ownRows, WageClaims.PAGE_ROW_COUNT)
+                    .forEach(page -> calls.add(createCall.apply(shard, page)));
+        });
+        Runnable claim = () -> sendCalls(calls, () -> onCommitted.accept(conflicts), onUnavailable);
+        if (probes.isEmpty()) {
+            claim.run();
+        } else {
+            sendCalls(probes, claim, onUnavailable);
+        }
+    }
+
+    /** Sums the payouts of each of {@code payRunIds} over all shards, and calls exactly one of the callbacks. */
+    void countPayouts(List<String> payRunIds, Consumer<long[]> onCounted, IntConsumer onUnavailable) {
+        long[] counts = new long[payRunIds.size()];
+        Consumer<WageReply> addCounts =
+                reply -> Arrays.setAll(counts, index -> counts[index] + reply.getPayoutCounts(index));
+        sendCalls(
+                IntStream.range(0, context.getTopology().getShardCount())
+                        .mapToObj(shard ->
+                                new Call(shard, WageQuery.newBuilder().addAllCountPayRunIds(payRunIds), addCounts))
+                        .toList(),
+                () -> onCounted.accept(counts),
+                onUnavailable);
+    }
+
+    /** Repeats {@code request} until the shard's primary answers. */
+    void sendRequest(int shard, PayFileRequest.Builder request, Consumer<PayFileReply> onReply) {
+        sendQuery(shard, WageQuery.newBuilder().setRequest(request), reply -> onReply.accept(reply.getReply()));
     }
 
     /** @param calls must not be empty */

@@ -7,6 +7,7 @@ import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.payout.ReleaseTimes;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
+import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutHold;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
@@ -203,32 +204,43 @@ final class WageImport {
                                         .allMatch(wage -> wage.getClaim().getIsMatched())));
         if (wages.getFirst().hasHold()) {
             holdFile(book, book.getFile(fileNumber).toBuilder(), wages);
+        } else {
+            // An approval of these payouts is lost with their file, so they count toward the threshold.
+            new ThresholdTotals(home)
+                    .addAmounts(sumAmounts(wages), book.getFile(fileNumber).getReleasedAtMs());
         }
         claims.forEach(claim ->
                 addClaim(home, claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
     }
 
+    private static Map<String, Long> sumAmounts(List<Wage> wages) {
+        return wages.stream()
+                .map(Wage::getClaim)
+                .collect(Collectors.toMap(
+                        WageClaim::getCurrency, WageClaim::getAmountMinor, LongMath::saturatedAdd, TreeMap::new));
+    }
+
     /** The file keeps the hold in its payouts. Whatever the home shard had decided about it is lost, so it needs an approval. */
     private void holdFile(PayFileBook book, StoredPayFile.Builder file, List<Wage> wages) {
         PayoutHold hold = wages.getFirst().getHold();
+        PaySchedule schedule = wages.getFirst().getClaim().getSchedule();
         file.setHold(hold).setReleaseAtMs(hold.getReleaseAtMs());
         if (HoldBook.findRelease(
                         homes.holds.getBook().getHold(file.getDeclaration().getPayRunId()), hold.getId())
                 .isEmpty()) {
-            Map<String, Long> amountsByCurrency = new TreeMap<>();
-            wages.forEach(wage -> amountsByCurrency.merge(
-                    wage.getClaim().getCurrency(), wage.getClaim().getAmountMinor(), LongMath::saturatedAdd));
             homes.holds.holdFile(
                     book,
                     file,
                     hold.getId(),
                     new Holds.HeldFile(
-                            wages.getFirst().getClaim().getSchedule(),
-                            new ReleaseTimes.ReleaseTime(hold.getReleaseAtMs(), ""),
+                            schedule,
+                            new ReleaseTimes.ReleaseTime(
+                                    hold.getReleaseAtMs(),
+                                    hold.getMovedPayDate().isEmpty() ? schedule.getPayDate() : hold.getMovedPayDate()),
                             true,
                             wages.stream().map(Wage::getSubmittedBy).distinct().toList(),
                             wages.size(),
-                            amountsByCurrency,
+                            sumAmounts(wages),
                             List.of()));
         }
         book.putFile(file);

@@ -97,6 +97,10 @@ public final class WageServer {
     private WageReply.Builder answerQuery(WageQuery query, List<IndexEntry> entries) {
         WageReply.Builder reply = WageReply.newBuilder();
         query.getLookupsList().forEach(lookup -> reply.addResults(lookUp(lookup)));
+        for (String payRunId : query.getCountPayRunIdsList()) {
+            StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
+            reply.addPayoutCounts(run == null ? 0 : run.getPayoutCount());
+        }
         if (query.hasScanRuns()) {
             addRuns(query.getScanRuns(), query.getHomeShard(), reply);
         }
@@ -130,10 +134,6 @@ public final class WageServer {
         WageReply.Result.Builder result = WageReply.Result.newBuilder();
         if (lookup.getSubject() == Subject.MANIFEST_KEY) {
             return result.setFound(state.getManifests().containsKey(lookup.getPayRunId(), lookup.getIdempotencyKey()));
-        }
-        if (lookup.getSubject() == Subject.FOREIGN_KEY_CLAIM) {
-            String owner = state.findClaim(lookup.getIdempotencyKey());
-            return result.setFound(owner != null && !owner.equals(lookup.getAccountId()));
         }
         StoredPayoutOrBuilder payout = state.findPayoutView(lookup.getIdempotencyKey());
         if (lookup.getSubject() == Subject.CHAIN) {

@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -74,7 +75,8 @@ public final class WriteHandler {
     private final SequencedMap<WriteId, WriteResult> rejections = new LinkedHashMap<>();
     private BooleanSupplier hasAllPaymentClaims = () -> true;
     private Predicate<PayoutRequest> isClaimedByOther = _ -> false;
-    private Predicate<PayoutRequest> isKeyReserved = _ -> false;
+    private BiFunction<PayoutRequest, WriteAdmission, Optional<Outcome>> findRefusalWithoutRun =
+            (_, _) -> Optional.empty();
     private long requestCount;
     private long openRequestBytes;
 
@@ -88,14 +90,14 @@ public final class WriteHandler {
                 .forEach(open -> refuse(context, open.router(), open.request(), WriteStatus.OUTCOME_UNKNOWN)));
     }
 
-    /** Sets the tests of whether another employer or a dated file owns a new payout, which waits for {@code hasAllPaymentClaims}. */
+    /** Sets the tests of whether another employer owns a new payout, and whether it may omit its run. It waits for {@code hasAllPaymentClaims}. */
     public void setPaymentCheck(
             BooleanSupplier hasAllPaymentClaims,
             Predicate<PayoutRequest> isClaimedByOther,
-            Predicate<PayoutRequest> isKeyReserved) {
+            BiFunction<PayoutRequest, WriteAdmission, Optional<Outcome>> findRefusalWithoutRun) {
         this.hasAllPaymentClaims = hasAllPaymentClaims;
         this.isClaimedByOther = isClaimedByOther;
-        this.isKeyReserved = isKeyReserved;
+        this.findRefusalWithoutRun = findRefusalWithoutRun;
     }
 
     /** Answers a claim or write request without results. */
@@ -241,15 +243,18 @@ public final class WriteHandler {
             staleWritesByAccount.put(request.getAccountId(), request);
             return STALE_CLAIM::toBuilder;
         }
-        if (write.hasAdmission() && !applyAdmission(write)) {
+        if (write.hasAdmission() && !write.getAdmission().getIsReissue() && !applyAdmission(write)) {
             return recordRejection(
                     writeId, createResult(Outcome.STALE_ADMISSION).build());
         }
         if (isClaimedByOther.test(request)) {
             return recordRejection(writeId, createResult(Outcome.OTHER_EMPLOYER).build());
         }
-        if (write.getPayRunId().isEmpty() && isKeyReserved.test(request)) {
-            return recordRejection(writeId, createResult(Outcome.RESERVED_KEY).build());
+        Optional<Outcome> runRefusal = write.getPayRunId().isEmpty()
+                ? findRefusalWithoutRun.apply(request, write.getAdmission())
+                : Optional.empty();
+        if (runRefusal.isPresent()) {
+            return recordRejection(writeId, createResult(runRefusal.get()).build());
         }
         if (write.getAdmission().getIsAmendment() && cancelAmendedPayout(request)) {
             staleWritesByAccount.put(request.getAccountId(), request);

@@ -2,7 +2,6 @@ package dev.payoutdb.server.router.api.operator;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
-import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.ReleaseTimes;
 import dev.payoutdb.core.proto.EmployerSettings;
 import dev.payoutdb.core.proto.EmployerSettings.ClosedDayPolicy;
@@ -61,11 +60,6 @@ public final class EmployerEndpoints {
                     .setExpectedVersion(request.getExpectedVersion("the employer's version, or 0 to add it."))
                     .setUpdatedBy(exchange.getCredential().name())
                     .setSettings(readSettings(request));
-            if (employer.equals(Employers.DEFAULT) && update.getSettings().hasApprovalThresholds()) {
-                throw Problem.createInvalidField(
-                        "approval_thresholds",
-                        "must be null for the employer default, whose payouts without a pay run bypass its home shard. Add another employer");
-            }
             sendRequest(exchange, employer, PayFileRequest.newBuilder().setPutEmployer(update));
         });
     }
