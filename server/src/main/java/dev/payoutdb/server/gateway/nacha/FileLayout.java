@@ -8,6 +8,7 @@ import com.opengamma.strata.basics.ReferenceData;
 import com.opengamma.strata.basics.date.HolidayCalendarIds;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.RailFile;
 import dev.payoutdb.server.gateway.nacha.FileFormat.Totals;
@@ -56,10 +57,10 @@ final class FileLayout {
     }
 
     private BatchKey getBatchKey(PayoutRequest payout) {
-        String payDate = payout.getSchedule().getPayDate();
+
         return new BatchKey(
                 Employers.parseEmployer(payout.getIdempotencyKey()),
-                payDate.isEmpty() ? nextBankingDay : LocalDate.parse(payDate));
+                PaySchedules.findEffectiveDate(payout).orElse(nextBankingDay));
     }
 
     /** Counts {@code payout} and returns true, unless a counter of the file cannot hold it. */
