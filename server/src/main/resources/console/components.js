@@ -27,6 +27,7 @@ const TONES = {
   warning: 'warning',
   outbox_paused: 'warning',
   uncertain: 'danger',
+  overdue: 'danger',
   unavailable: 'danger',
   unreachable: 'danger',
   blocked: 'danger',

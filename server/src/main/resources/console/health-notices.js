@@ -25,6 +25,7 @@ const ACTIONS_BY_CODE = {
   reconciling: createOpenIncidentLink,
   unresolved_payouts: () => createIncidentLink(({ totals }) => countPayouts(totals, UNRESOLVED_FILTER) > 0),
   uncertain_payouts: () => createLink('#/uncertain', 'Review'),
+  settlement_overdue: () => createLink('#/owed?state=overdue', 'Review'),
   unpaid_payouts: () => createLink('#/owed', 'Review'),
   rejected_payouts: () => createLink('#/rejected', 'Review'),
   pay_runs_overdue: () => createLink('#/payday', 'Review'),

@@ -3,7 +3,7 @@
 import { sumBy } from './format.js';
 
 export const STATUSES = ['recovered', 'reconstructed', 'unresolved'];
-export const STATES = ['paid', 'declined', 'pending', 'uncertain', 'cancelled'];
+export const STATES = ['paid', 'declined', 'submitted', 'pending', 'uncertain', 'cancelled'];
 export const UNRESOLVED_FILTER = { status: 'unresolved', state: 'pending' };
 
 /** Returns the totals that match `filter`, whose `status` and `state` are optional. */

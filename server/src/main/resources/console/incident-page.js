@@ -70,6 +70,7 @@ function createTiles({ totals, complete }) {
   const [unresolved, sendable] = [true, false].map((isUnresolved) =>
     selectState('pending').filter((total) => (total.status === 'unresolved') === isUnresolved),
   );
+  const submitted = selectState('submitted');
   const closed = [...selectState('declined'), ...selectState('cancelled')];
   return html(
     'div.tiles',
@@ -80,6 +81,7 @@ function createTiles({ totals, complete }) {
       complete ? 'Never reached the new primary' : 'At least: the ledger is incomplete',
     ),
     createTotalTile('Paid', selectState('paid'), 'good', 'The bank confirmed them'),
+    submitted.length > 0 && createTotalTile('Submitted', submitted, 'info', 'The bank has accepted them'),
     createTotalTile('To be sent', sendable, 'info', 'Unsent; paid once signed off'),
     createTotalTile('To be resubmitted', unresolved, 'warning', 'Unsent, and their request is lost'),
     createTotalTile('Uncertain', selectState('uncertain'), 'danger', 'May have reached the bank'),

@@ -5,7 +5,7 @@ import { createAmounts, createBadge, createCard, createEmptyState, createTable }
 import { html, updateChildren } from './dom.js';
 import { createExportButtons } from './export.js';
 import { createFilterForm, createFilterSelect, createSearchField } from './filter-form.js';
-import { capitalize, formatCount, formatDateTime, formatLabel, formatShards, formatTotals } from './format.js';
+import { capitalize, formatCount, formatDateTime, formatLabel, formatShards, formatTotals, sumBy } from './format.js';
 import { countPayouts, filterTotals, getIncidentLink, UNRESOLVED_FILTER } from './incident-model.js';
 import { createPayoutTable, describeEmptySearch, searchPayouts } from './payout-table.js';
 import { store } from './store.js';
@@ -44,14 +44,16 @@ function showOwedPayouts(table, filter, emptyText) {
   table.show({
     createPages: () => iteratePages('/v1/payouts', { ...filter, allow_partial: true }),
     emptyText,
-    getSummary: () => store.health?.owed.count != null && formatTotals(getOwedTotals(filter.state)),
+    getSummary: () => !filter.overdue && store.health?.owed.count != null && formatTotals(getOwedTotals(filter.state)),
   });
 }
 
 const describeOwedExport = (filter, baseName) => ({
   path: '/v1/payout-export',
   filter,
-  expectedCount: countPayouts(getOwedTotals(filter.state)),
+  expectedCount: filter.overdue
+    ? sumBy(store.shards ?? [], (shard) => shard.overdue_count)
+    : countPayouts(getOwedTotals(filter.state)),
   baseName,
 });
 
@@ -68,11 +70,11 @@ export function mountOwedPage(container) {
   const table = createPayoutTable();
   let filter;
   const fields = [
-    createFilterSelect('state', 'Bank state', ['pending', 'uncertain', 'declined', 'cancelled']),
+    createFilterSelect('state', 'Bank state', ['pending', 'uncertain', 'submitted', 'overdue', 'declined', 'cancelled']),
     createExportButtons(() => describeOwedExport(filter, 'owed')),
   ];
   const form = createFilterForm(fields, ({ state }) => {
-    filter = { state, owed: true };
+    filter = state === 'overdue' ? { overdue: true } : { state, owed: true };
     showOwedPayouts(table, filter, 'No such payout is owed.');
   });
   container.append(createCard('Owed payouts', 'A returned payout counts as declined.', form.element, table.element));

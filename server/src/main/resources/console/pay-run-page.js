@@ -70,6 +70,7 @@ function createTiles(run) {
   return html(
     'div.tiles',
     createTotalTile('Paid', filterTotals(run.totals, { state: 'paid' }), 'good', 'The bank confirmed them'),
+    createOptionalTile('Submitted', selectOwed('submitted'), 'The bank has accepted them'),
     createTotalTile('Pending', selectOwed('pending'), 'info', 'With no receipt yet'),
     createTotalTile('Uncertain', selectOwed('uncertain'), 'danger', 'May have reached the bank'),
     createTotalTile('Failed', selectOwed('declined', 'cancelled'), 'warning', 'They need a replacement'),

@@ -8,6 +8,7 @@ import { formatCount, formatDateTime, formatLabel, formatMoney, formatNoun } fro
 const STATE_EXPLANATIONS = {
   pending: 'It has no receipt yet. The bank may already have the request.',
   uncertain: 'It may have reached the bank. It is never sent again on a guess.',
+  submitted: 'The bank has accepted it, and has reported no result yet.',
   paid: 'The bank paid it.',
   declined: 'The bank declined it.',
   returned: 'The bank paid it, and the money came back.',
@@ -16,6 +17,7 @@ const STATE_EXPLANATIONS = {
 const WAGE_EXPLANATIONS = {
   pending: 'It is owed.',
   uncertain: 'It is owed, unless the bank has paid it.',
+  submitted: 'It is owed until the bank settles it.',
   paid: 'It is paid.',
   paid_earlier: 'A payout that this one replaces has paid it.',
   replaced: "The replacement has the wage's status.",
@@ -34,12 +36,14 @@ const STATUS_EXPLANATIONS = {
 export const getBankState = (payout) => (payout.return ? 'returned' : payout.state);
 export const isRejected = ({ state, rejection }) => state === 'pending' && rejection !== undefined;
 const createUserLines = (...texts) => texts.map((text) => html('div', createUserText(text)));
+const describeNotice = ({ code, corrected_data }) => [code, corrected_data].filter(Boolean).join(': ');
 const describeAttribution = (attribution) => attribution && createUserLines(attribution.actor, attribution.reason);
 
 export function createStateBadges(payout) {
   return [
     createBadge(getBankState(payout)),
     payout.conflict && createBadge('conflict'),
+    payout.overdue && createBadge('overdue'),
     isRejected(payout) && createBadge('rejected'),
     ['written_off', 'paid_earlier', 'disputed', 'cancelled_disputed'].includes(payout.wage_status) &&
       createBadge(payout.wage_status),
@@ -92,6 +96,9 @@ export function openEvidenceDialog(payout) {
       ['No reissue', payout.reissue_refusal && createUserText(payout.reissue_refusal)],
       ['Rejected', payout.rejection && describeRejection(payout.rejection)],
       ['Receipt', createUserText(payout.receipt_id ?? 'none')],
+      ['Trace number', payout.trace_number && createUserText(payout.trace_number)],
+      ['Settlement date', payout.settlement_date && createUserText(payout.settlement_date)],
+      ['Notification of change', payout.change_notices && createUserLines(...payout.change_notices.map(describeNotice))],
       ['Conflict', describeConflicts(payout)],
       ['Conflict settled by', describeAttribution(payout.conflict_settlement)],
       ['Pay run', payout.pay_run_id && createPayRunLink(payout.pay_run_id)],

@@ -103,6 +103,11 @@ public final class OperatorClient {
         return createListing("/v1/payouts?conflict=true", null, Payout.class);
     }
 
+    /** Lists the submitted payouts whose result is overdue. A null {@code shard} matches all. */
+    public Listing<Payout> listOverduePayouts(@Nullable Integer shard) {
+        return createListing("/v1/payouts?overdue=true", shard, Payout.class);
+    }
+
     /** Lists the pending payouts of the requests that the bank has rejected, each with its {@link Payout#rejection}. */
     public Listing<Payout> listRejectedPayouts() {
         return createListing("/v1/payouts?rejected=true", null, Payout.class);
@@ -163,6 +168,11 @@ public final class OperatorClient {
     /** Selects payouts for an export. A null filter matches all. */
     public Export exportPayouts(@Nullable Integer shard, @Nullable PayoutState state) {
         return createExport(ApiRequest.addParameter("/v1/payout-export", "shard", shard), null, state);
+    }
+
+    /** Selects the payouts of {@link #listOverduePayouts} for an export. */
+    public Export exportOverduePayouts(@Nullable Integer shard) {
+        return createExport(ApiRequest.addParameter("/v1/payout-export?overdue=true", "shard", shard), null, null);
     }
 
     /** Selects a ledger's payouts for an export. A null filter matches all. */

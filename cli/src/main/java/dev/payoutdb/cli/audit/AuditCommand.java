@@ -215,6 +215,7 @@ public final class AuditCommand extends OperatorCommand {
             terminal.printJson(report);
             return;
         }
+        boolean hasSubmitted = report.currencies().stream().anyMatch(balance -> balance.submittedCount() > 0);
         Table balances = new Table(
                 "CURRENCY",
                 ">PAID IN DATABASE",
@@ -222,7 +223,8 @@ public final class AuditCommand extends OperatorCommand {
                 ">RETURNED",
                 ">DIFFERENCE",
                 ">PENDING",
-                ">UNCERTAIN");
+                ">UNCERTAIN",
+                hasSubmitted ? ">SUBMITTED" : "");
         for (AuditReport.Balance balance : report.currencies()) {
             String currency = balance.currency();
             balances.addRow(
@@ -232,7 +234,8 @@ public final class AuditCommand extends OperatorCommand {
                     Text.formatAmount(balance.returnedMinor(), currency),
                     Text.formatAmount(balance.differenceMinor(), currency),
                     Text.formatAmount(balance.pendingMinor(), currency),
-                    Text.formatAmount(balance.uncertainMinor(), currency));
+                    Text.formatAmount(balance.uncertainMinor(), currency),
+                    hasSubmitted ? Text.formatAmount(balance.submittedMinor(), currency) : "");
         }
         terminal.printTable(balances);
         terminal.printLine("");

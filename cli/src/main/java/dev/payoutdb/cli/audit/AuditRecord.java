@@ -96,10 +96,18 @@ record AuditRecord(
                 "",
                 payout.bankReturn() != null,
                 requireNonNullElse(payout.replacedBy(), ""),
-                payout.owed() && (payout.state() != PayoutState.PENDING || payout.destination() == null),
+                needsOperator(payout),
                 payout.conflict(),
                 0,
                 "");
+    }
+
+    private static boolean needsOperator(Payout payout) {
+        return switch (payout.state()) {
+            case PENDING -> payout.owed() && payout.destination() == null;
+            case SUBMITTED -> payout.overdue();
+            case UNCERTAIN, PAID, DECLINED, CANCELLED -> payout.owed();
+        };
     }
 
     static AuditRecord fromReceipt(BankEntry receipt, int providerIndex) {
@@ -119,6 +127,15 @@ record AuditRecord(
                 false,
                 providerIndex,
                 receipt.returnedReceiptId());
+    }
+
+    /** Returns whether this receipt and {@code other} have the same ID and payment, whatever their results. */
+    boolean isSameArrival(AuditRecord other) {
+        return providerIndex == other.providerIndex
+                && receiptId.equals(other.receiptId)
+                && accountId.equals(other.accountId)
+                && amountMinor == other.amountMinor
+                && currency.equals(other.currency);
     }
 
     /** Returns whether this return names {@code receipt}. */

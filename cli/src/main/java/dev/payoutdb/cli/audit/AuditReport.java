@@ -39,7 +39,9 @@ record AuditReport(
             long uncertainCount,
             BigInteger uncertainMinor,
             long returnedCount,
-            BigInteger returnedMinor) {}
+            BigInteger returnedMinor,
+            long submittedCount,
+            BigInteger submittedMinor) {}
 
     /** Sums the keys that have been compared. It is thread-safe. */
     static final class Builder {
@@ -61,9 +63,9 @@ record AuditReport(
             Map<Group, Sum> addedSums = new HashMap<>();
             for (KeyRecords records : keys) {
                 if (records.payout != null) {
-                    addRecord(addedSums, records.payout);
+                    addRecord(addedSums, records.payout, records.payout.state());
                 }
-                records.receipts.forEach(receipt -> addRecord(addedSums, receipt));
+                records.receipts.forEach(receipt -> addRecord(addedSums, receipt, records.getResultForSums(receipt)));
                 records.returns.forEach(bankReturn -> addReturn(records.getAmountForSums(bankReturn)));
                 records.listFindings().forEach(this::addFinding);
             }
@@ -73,8 +75,8 @@ record AuditReport(
             }
         }
 
-        private static void addRecord(Map<Group, Sum> sums, AuditRecord record) {
-            sums.computeIfAbsent(new Group(record.currency(), record.isReceipt(), record.state()), _ -> new Sum())
+        private static void addRecord(Map<Group, Sum> sums, AuditRecord record, PayoutState state) {
+            sums.computeIfAbsent(new Group(record.currency(), record.isReceipt(), state), _ -> new Sum())
                     .add(record.amountMinor());
         }
 
@@ -127,6 +129,7 @@ record AuditReport(
             Sum provider = getSum(currency, true, PayoutState.PAID);
             Sum pending = getSum(currency, false, PayoutState.PENDING);
             Sum uncertain = getSum(currency, false, PayoutState.UNCERTAIN);
+            Sum submitted = getSum(currency, false, PayoutState.SUBMITTED);
             Sum returned = returnsByCurrency.getOrDefault(currency, new Sum());
             return new Balance(
                     currency,
@@ -142,7 +145,9 @@ record AuditReport(
                     uncertain.getCount(),
                     uncertain.getAmountMinor(),
                     returned.getCount(),
-                    returned.getAmountMinor());
+                    returned.getAmountMinor(),
+                    submitted.getCount(),
+                    submitted.getAmountMinor());
         }
 
         private Sum getSum(String currency, boolean isReceipt, PayoutState state) {

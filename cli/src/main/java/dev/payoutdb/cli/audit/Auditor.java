@@ -132,6 +132,7 @@ final class Auditor {
                     splitKeys(
                             unsettledKeys,
                             records -> records.isReceiptMissing()
+                                    || records.isResultMissing()
                                     || records.isReturnMissing()
                                     || records.mayBeInFlight()));
             for (List<String> batch :
@@ -180,6 +181,7 @@ final class Auditor {
         return keys.stream()
                 .filter(records -> records.isPayoutBehind()
                         || records.isReceiptMissing()
+                        || records.isResultMissing()
                         || records.isReturnMissing()
                         || records.mayBeInFlight())
                 .toList();

@@ -2,6 +2,7 @@ package dev.payoutdb.cli.audit;
 
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptDetails;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
 /**
  * One arrival at the bank, or the return of its money.
  *
- * @param result {@code PAID} or {@code DECLINED}, which a return has too
+ * @param result {@code SUBMITTED}, {@code PAID} or {@code DECLINED}, which a return has too
  * @param invalidReason empty for a valid entry. An invalid one has only its ID and its key, either of which may be empty.
  * @param isReturn whether the entry says that money came back. The fields that a return does not echo are empty or 0, but see
  *     {@link #UNKNOWN_AMOUNT}.
@@ -76,11 +77,18 @@ record BankEntry(
                 echo.getAccountId(),
                 amountMinor,
                 CURRENCY_CODES.contains(currency) ? currency : "",
-                isReturn || receipt.getDeclined() ? PayoutState.DECLINED : PayoutState.PAID,
+                selectResult(receipt),
                 "",
                 isReturn,
                 details.getReceivedAt(),
                 receipt.getReturnedReceiptId());
+    }
+
+    private static PayoutState selectResult(Receipt receipt) {
+        if (receipt.getDeclined() || !receipt.getReturnedReceiptId().isEmpty()) {
+            return PayoutState.DECLINED;
+        }
+        return receipt.getSubmitted() ? PayoutState.SUBMITTED : PayoutState.PAID;
     }
 
     private static BankEntry createInvalid(Receipt receipt, String reason) {
@@ -93,7 +101,8 @@ record BankEntry(
                 PayoutState.UNCERTAIN,
                 reason,
                 !receipt.getReturnedReceiptId().isEmpty()
-                        || receipt.getDetails().getIsReturn(),
+                        || receipt.getDetails().getIsReturn()
+                        || receipt.getUnknownResult().equals(Conflicts.DISHONORED_RESULT),
                 receipt.getDetails().getReceivedAt(),
                 "");
     }

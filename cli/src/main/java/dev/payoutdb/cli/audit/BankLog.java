@@ -108,6 +108,10 @@ final class BankLog {
     }
 
     private static List<BankEntry> convertReceipts(List<Receipt> receipts) {
-        return receipts.stream().map(BankEntry::fromReceipt).toList();
+        // A notification of change moves no money.
+        return receipts.stream()
+                .filter(receipt -> !receipt.hasChangeNotice())
+                .map(BankEntry::fromReceipt)
+                .toList();
     }
 }

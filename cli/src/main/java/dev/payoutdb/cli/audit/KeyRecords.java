@@ -27,6 +27,7 @@ final class KeyRecords {
     AuditRecord replacement;
 
     private boolean hasSeveralPayouts;
+    private final List<AuditRecord> acceptances = new ArrayList<>(0);
     private final List<AuditRecord> invalidReceipts = new ArrayList<>(0);
 
     KeyRecords(String key) {
@@ -41,11 +42,46 @@ final class KeyRecords {
                 returns.add(record);
             }
         } else if (record.isReceipt()) {
-            receipts.add(record);
+            addReceipt(record);
         } else {
             hasSeveralPayouts |= payout != null;
             payout = record;
         }
+    }
+
+    /** An acceptance and its result are one arrival, in any order and however often the bank repeats them. */
+    private void addReceipt(AuditRecord receipt) {
+        if (receipt.state() == PayoutState.SUBMITTED) {
+            acceptances.add(receipt);
+        }
+        receipts.add(receipt);
+        if (acceptances.stream().anyMatch(receipt::isSameArrival)) {
+            List<AuditRecord> results = receipts.stream()
+                    .filter(other -> other.isSameArrival(receipt) && other.state() != PayoutState.SUBMITTED)
+                    .distinct()
+                    .toList();
+            receipts.removeIf(receipt::isSameArrival);
+            receipts.addAll(results.isEmpty() ? List.of(receipt) : results);
+        }
+    }
+
+    /** Returns the result of {@code receipt} for the sums, in which a return is subtracted from the payments. */
+    PayoutState getResultForSums(AuditRecord receipt) {
+        return receipt.state() == PayoutState.SUBMITTED
+                        && returns.stream().anyMatch(bankReturn -> bankReturn.namesReceipt(receipt))
+                ? PayoutState.PAID
+                : receipt.state();
+    }
+
+    /** Returns whether the payout has a result of the bank that the log, when it was read, did not show yet. */
+    boolean isResultMissing() {
+        return payout != null
+                && payout.state() != PayoutState.SUBMITTED
+                && !payout.isOperatorResolved()
+                && !payout.isReturn()
+                && !payout.receiptId().isEmpty()
+                && !receipts.isEmpty()
+                && selectOwnReceipt().state() == PayoutState.SUBMITTED;
     }
 
     /** Adds a receipt from a lookup, unless the scan or an earlier lookup has found it. */
@@ -123,9 +159,9 @@ final class KeyRecords {
                 && (payout == null
                         || payout.state() == PayoutState.PENDING
                         || payout.state() == PayoutState.UNCERTAIN
-                        || (!returns.isEmpty()
-                                && payout.state() == PayoutState.PAID
-                                && isReturned(selectOwnReceipt())));
+                        || (payout.state() == PayoutState.SUBMITTED
+                                && selectOwnReceipt().state() != PayoutState.SUBMITTED)
+                        || (!returns.isEmpty() && !payout.isClosedUnpaid() && isReturned(selectOwnReceipt())));
     }
 
     /** Returns whether the payout may be in a request that a slow bank has not answered yet. */
@@ -143,7 +179,7 @@ final class KeyRecords {
     boolean isPaidAndReplaced() {
         return payout != null
                 && !payout.replacedBy().isEmpty()
-                && receipts.stream().anyMatch(receipt -> receipt.state() == PayoutState.PAID && !isReturned(receipt));
+                && receipts.stream().anyMatch(receipt -> !receipt.isClosedUnpaid() && !isReturned(receipt));
     }
 
     /** Returns whether the payout claims a receipt that the log, when it was read, did not show. */
@@ -151,6 +187,7 @@ final class KeyRecords {
         return receipts.isEmpty()
                 && payout != null
                 && (payout.state() == PayoutState.PAID
+                        || payout.state() == PayoutState.SUBMITTED
                         || (payout.state() == PayoutState.DECLINED && !payout.isOperatorResolved()));
     }
 
@@ -263,6 +300,7 @@ final class KeyRecords {
                     describePayout(payout)
                             + switch (payout.state()) {
                                 case PENDING -> " is unresolved: its destination is unknown";
+                                case SUBMITTED -> " has no result in the log, and is overdue";
                                 case UNCERTAIN -> " has no receipt in the log";
                                 default ->
                                     payout.isReturn() ? " was returned, and has no replacement" : " has no replacement";

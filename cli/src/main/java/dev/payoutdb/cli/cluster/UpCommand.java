@@ -90,7 +90,7 @@ final class UpCommand implements Callable<Integer> {
             names = "--provider-setting",
             paramLabel = "NAME=VALUE",
             description = "Sets the simulated provider's latency, limits or faults, as in max_requests_per_second=100.")
-    private Map<String, BigDecimal> providerSettings = new LinkedHashMap<>();
+    private Map<String, String> providerSettings = new LinkedHashMap<>();
 
     @Option(names = "--pin", paramLabel = "GLOB=CPUS", description = "Pins processes to CPUs, as in 'node-*-0=4-7'.")
     private Map<String, String> cpuLists = new LinkedHashMap<>();
@@ -134,9 +134,18 @@ final class UpCommand implements Callable<Integer> {
         routerLoopCount.ifPresent(options::setRouterLoopCount);
         latencyEnabled.ifPresent(options::setLatencyEnabled);
         settings.forEach(options::putSetting);
-        providerSettings.forEach((name, value) -> options.putProviderSetting(name, value.toPlainString()));
+        providerSettings.forEach((name, value) -> options.putProviderSetting(name, formatProviderValue(name, value)));
         cpuLists.forEach(options::putCpuList);
         jvmOptions.forEach(options::putJvmOptions);
         return options;
+    }
+
+    private static String formatProviderValue(String name, String value) {
+        try {
+            return value.equals("true") || value.equals("false") ? value : new BigDecimal(value).toPlainString();
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(
+                    "--provider-setting %s must be a number, true or false, was '%s'".formatted(name, value), e);
+        }
     }
 }

@@ -4,9 +4,11 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.base.VerifyException;
 import dev.payoutdb.cli.bank.BlockingAdapter;
-import dev.payoutdb.core.payout.PaymentHash;
+import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProvider.ReadResult;
 import dev.payoutdb.server.gateway.BankProvider.SubmitResult;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
@@ -25,20 +28,23 @@ record AdapterContract(BlockingAdapter adapter, Duration timeout) {
     private static final String ORIGIN = "0123456789abcdef0123456789abcdef0123";
     private static final String UNKNOWN_CURSOR = "payoutdb-unknown-cursor";
 
-    /** {@code matchIndex} is the index of the last of {@code receipts} among the entries. {@code lastCursor} led to the last page. */
+    /** {@code matchIndex} is the index of the first of {@code receipts} among the entries. {@code lastCursor} led to the last page. */
     private record LogScan(List<Receipt> receipts, long matchIndex, long entryCount, String lastCursor) {}
 
     /** Pays {@code request} and two copies with other keys, and tells {@code onPassed} about each rule that holds. */
     void verifyRules(PayoutRequest request, Consumer<String> onPassed) throws Exception {
         String key = request.getIdempotencyKey();
         String lateKey = key.substring(0, key.length() - 1) + "-";
+        verifyCapabilities();
+
         SubmitResult late =
                 submitPayout(request.toBuilder().setIdempotencyKey(lateKey).build(), Duration.ofSeconds(-1));
         verify(
                 late instanceof SubmitResult.NotWritten,
                 "A submission after its deadline must give NotWritten, and gave %s",
                 late);
-        onPassed.accept("The adapter becomes ready, and writes nothing after a deadline");
+        onPassed.accept(
+                "The adapter becomes ready, declares the evidence that a restore needs, and writes nothing after a deadline");
 
         SubmitResult result = submitPayout(request, timeout);
         verify(result instanceof SubmitResult.Answered, "A submission must give Answered, and gave %s", result);
@@ -75,6 +81,18 @@ record AdapterContract(BlockingAdapter adapter, Duration timeout) {
         onPassed.accept("An unknown cursor makes the log start again");
     }
 
+    private BankCapabilities getCapabilities() {
+        return adapter.callAdapter((bank, onResult) -> onResult.accept(bank.getCapabilities()));
+    }
+
+    /** An adapter may learn the capabilities from a reply. */
+    private void verifyCapabilities() throws Exception {
+        waitUntilReady();
+        var _ = readAfterThrottling((bank, onResult) -> bank.probeBank(List.of(), onResult));
+        Optional<String> defect = getCapabilities().findDefect();
+        verify(defect.isEmpty(), "%s. The cluster sends nothing through such a bank", defect.orElse(""));
+    }
+
     /** The cluster reads on from a stored cursor, so it would miss a receipt that appears before that. */
     private void verifyLogGrowsAtEnd(PayoutRequest request) throws Exception {
         Set<String> keys = Set.of(request.getIdempotencyKey());
@@ -105,7 +123,11 @@ record AdapterContract(BlockingAdapter adapter, Duration timeout) {
         ReadResult result = readAfterThrottling((bank, onResult) -> bank.readReceiptLog(UNKNOWN_CURSOR, onResult));
         boolean restartsLog = result instanceof ReadResult.Page page
                 && !page.receipts().isEmpty()
-                && firstReceipts.indexOf(page.receipts().getFirst()) == 0;
+                && !firstReceipts.isEmpty()
+                && firstReceipts
+                        .getFirst()
+                        .getReceiptId()
+                        .equals(page.receipts().getFirst().getReceiptId());
         verify(
                 restartsLog || result.equals(ReadResult.Failed.CURSOR_REJECTED),
                 "A read with an unknown cursor must give Failed.CURSOR_REJECTED or the log's first page, and gave %s",
@@ -114,15 +136,25 @@ record AdapterContract(BlockingAdapter adapter, Duration timeout) {
 
     private void verifySource(String source, Callable<List<Receipt>> reader, PayoutRequest request, String receiptId)
             throws Exception {
-        waitUntil(() -> !reader.call().isEmpty(), source + " has no receipt");
+        waitUntil(
+                () -> !reader.call().isEmpty(),
+                source
+                        + " has no receipt. A bank must show a payout from its acceptance on, or a restored cluster sends it again. It showed none");
         verify(
                 verifyOnlyReceipt(source, reader.call(), request).equals(receiptId),
                 "%s has another receipt ID than the reply",
                 source);
     }
 
-    private static String verifyOnlyReceipt(String source, List<Receipt> receipts, PayoutRequest request) {
-        verify(receipts.size() == 1, "%s has %s receipts for one payout", source, receipts.size());
+    /** Returns the ID of the one arrival in {@code entries}. A bank that settles later may have several events under that ID. */
+    private String verifyOnlyReceipt(String source, List<Receipt> entries, PayoutRequest request) {
+        List<Receipt> receipts = getCapabilities().maskUnechoedNumbers(entries).stream()
+                .filter(entry -> !entry.hasChangeNotice())
+                .toList();
+        long arrivalCount = receipts.stream().anyMatch(Receipt::getSubmitted)
+                ? receipts.stream().map(Receipt::getReceiptId).distinct().count()
+                : receipts.size();
+        verify(arrivalCount == 1, "%s has %s receipts for one payout", source, arrivalCount);
         Receipt receipt = receipts.getFirst();
         verify(
                 receipt.getInvalidReason().isEmpty() && !receipt.getReceiptId().isEmpty(),
@@ -136,16 +168,20 @@ record AdapterContract(BlockingAdapter adapter, Duration timeout) {
                 request.getIdempotencyKey(),
                 receipt.getIdempotencyKey());
         verify(
-                receipt.getPaymentHash().equals(PaymentHash.compute(request)),
+                MaskedNumbers.matchesEcho(request, Protos.parse(PayoutRequest.parser(), receipt.getBody())),
                 "%s has another account, amount, currency or bank number than the payout",
                 source);
         return receipt.getReceiptId();
     }
 
-    private SubmitResult submitPayout(PayoutRequest request, Duration deadlineDelay) throws Exception {
+    private void waitUntilReady() throws Exception {
         waitUntil(
                 () -> adapter.<Boolean>callAdapter((bank, onResult) -> onResult.accept(bank.isReady())),
                 "The adapter is not ready");
+    }
+
+    private SubmitResult submitPayout(PayoutRequest request, Duration deadlineDelay) throws Exception {
+        waitUntilReady();
         return adapter.callAdapter((bank, onResult) -> bank.submit(
                 List.of(request.toByteString()), adapter.getNanoTime() + deadlineDelay.toNanos(), onResult));
     }
@@ -164,8 +200,8 @@ record AdapterContract(BlockingAdapter adapter, Duration timeout) {
             ReadResult.Page page = readPage((bank, onResult) -> bank.readReceiptLog(cursor, onResult));
             for (Receipt receipt : page.receipts()) {
                 if (keys.contains(receipt.getIdempotencyKey())) {
+                    matchIndex = receipts.isEmpty() ? entryCount : matchIndex;
                     receipts.add(receipt);
-                    matchIndex = entryCount;
                 }
                 entryCount++;
             }

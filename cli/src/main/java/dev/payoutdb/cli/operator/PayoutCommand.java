@@ -79,7 +79,9 @@ public final class PayoutCommand extends OperatorCommand {
                     payout.accountId(),
                     Text.formatAmount(payout.amountMinor(), payout.currency()),
                     payout.currency(),
-                    payout.state() + (payout.lateReceipt() ? ", late receipt" : ""),
+                    payout.state()
+                            + (payout.overdue() ? ", overdue" : "")
+                            + (payout.lateReceipt() ? ", late receipt" : ""),
                     payout.receiptId(),
                     payout.version(),
                     gap == null ? null : String.join(",", gap.ledgerIds()),
@@ -97,6 +99,14 @@ public final class PayoutCommand extends OperatorCommand {
             notes.add("returned with code " + requireNonNullElse(bankReturn.code(), "unknown"));
         }
         Optional.ofNullable(payout.declineCode()).ifPresent(code -> notes.add("declined with code " + code));
+        Optional.ofNullable(payout.traceNumber()).ifPresent(number -> notes.add("trace number " + number));
+        Optional.ofNullable(payout.settlementDate()).ifPresent(date -> notes.add("settlement date " + date));
+        Stream.ofNullable(payout.changeNotices())
+                .flatMap(List::stream)
+                .forEach(notice -> notes.add("notification of change %s (%s)"
+                        .formatted(
+                                requireNonNullElse(notice.code(), "without a code"),
+                                requireNonNullElse(notice.correctedData(), "no data"))));
         Optional.ofNullable(payout.rejection())
                 .ifPresent(rejection -> notes.add("rejected %s (count=%d, next_attempt_at=%s): %s"
                         .formatted(

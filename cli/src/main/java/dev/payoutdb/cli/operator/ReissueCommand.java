@@ -89,7 +89,7 @@ public final class ReissueCommand extends KeyActionCommand {
         String advice = switch (lastReplacement.wageStatus()) {
             case FAILED, DISPUTED -> " and still owed. Reissue, replace or write off that one";
             case CANCELLED, CANCELLED_DISPUTED -> " on request";
-            case PENDING, UNCERTAIN, PAID, PAID_EARLIER, REPLACED, WRITTEN_OFF, UNKNOWN -> null;
+            case PENDING, UNCERTAIN, SUBMITTED, PAID, PAID_EARLIER, REPLACED, WRITTEN_OFF, UNKNOWN -> null;
         };
         if (advice == null) {
             return Optional.empty();

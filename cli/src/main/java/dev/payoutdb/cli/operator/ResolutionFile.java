@@ -84,7 +84,7 @@ final class ResolutionFile {
     /** The values that an export of open payouts has in these columns. From a bank, {@code pending} is an answer. */
     private static final Map<String, Set<String>> EXPORTED_VALUES_BY_COLUMN = Map.of(
             "state",
-            Set.of("pending", "uncertain", "declined"),
+            Set.of("pending", "uncertain", "submitted", "declined"),
             "status",
             Set.of("recovered", "reconstructed", "unresolved"));
 

@@ -173,7 +173,7 @@ final class ResolveCommand extends OperatorCommand {
             case PAID -> payout.allowedActions().contains(PayoutAction.RESOLVE_AS_PAID);
             case DECLINED -> payout.allowedActions().contains(PayoutAction.RESOLVE_AS_DECLINED);
             case CANCELLED -> payout.allowedActions().contains(PayoutAction.RESOLVE_AS_CANCELLED);
-            case PENDING, UNCERTAIN -> false;
+            case PENDING, UNCERTAIN, SUBMITTED -> false;
         };
     }
 
@@ -182,12 +182,13 @@ final class ResolveCommand extends OperatorCommand {
         if (!isAllowed(answer, payout)) {
             return payout.allowedActions().contains(PayoutAction.RESOLVE_AS_PAID)
                     ? "The bank may have paid this key: see conflicting_receipts. If the bank confirms that they moved no money, settle the conflict with receipts_reversed first."
-                    : "The payout is %s. Only an uncertain or unresolved one can be resolved."
+                    : "The payout is %s. Only an uncertain, overdue or unresolved one can be resolved."
                             .formatted(payout.state());
         }
         return answer.expectedVersion() == ResolutionFile.CURRENT_VERSION
                         || answer.expectedVersion() == payout.version()
                         || (payout.state() != PayoutState.UNCERTAIN
+                                && !payout.overdue()
                                 && awaitsLostOrders(operator, payout.commit().shard()))
                 ? ""
                 : "The payout has changed since the export. Export it again, and check the bank's answer.";

@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
         description = "List, export and resolve the payouts that may have reached the bank.",
         subcommands = {UncertainCommand.ListCommand.class, UncertainCommand.ExportCommand.class, ResolveCommand.class})
 public final class UncertainCommand {
+    private static final String OVERDUE_DESCRIPTION = "Select the submitted payouts whose result is overdue instead.";
+
     private UncertainCommand() {}
 
     @Command(name = "list", description = "List uncertain payouts, in a ledger or not. Exits with 4 if there is one.")
@@ -26,17 +28,23 @@ public final class UncertainCommand {
         @Nullable
         Integer shard;
 
+        @Option(names = "--overdue", description = OVERDUE_DESCRIPTION)
+        boolean selectsOverdue;
+
         @Mixin
         PayoutListOptions list;
 
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
             return list.printPayouts(
-                    operator.listPayouts(shard, PayoutState.UNCERTAIN),
+                    selectsOverdue
+                            ? operator.listOverduePayouts(shard)
+                            : operator.listPayouts(shard, PayoutState.UNCERTAIN),
                     terminal,
                     json,
-                    "No payout is uncertain.",
-                    "Next: payoutdb uncertain export --output FILE, and ask the bank about each",
+                    selectsOverdue ? "No payout is overdue." : "No payout is uncertain.",
+                    "Next: payoutdb uncertain export%s --output FILE, and ask the bank about each"
+                            .formatted(selectsOverdue ? " --overdue" : ""),
                     ExitCodes.ATTENTION);
         }
     }
@@ -46,6 +54,9 @@ public final class UncertainCommand {
         @Option(names = "--shard", paramLabel = "N", description = "Only this shard.")
         @Nullable
         Integer shard;
+
+        @Option(names = "--overdue", description = OVERDUE_DESCRIPTION)
+        boolean selectsOverdue;
 
         @Mixin
         ExportOptions export;
@@ -58,7 +69,13 @@ public final class UncertainCommand {
         @Override
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
-            export.saveExport(operator.exportPayouts(shard, PayoutState.UNCERTAIN), 0, terminal, json);
+            export.saveExport(
+                    selectsOverdue
+                            ? operator.exportOverduePayouts(shard)
+                            : operator.exportPayouts(shard, PayoutState.UNCERTAIN),
+                    0,
+                    terminal,
+                    json);
             return ExitCodes.OK;
         }
     }

@@ -156,7 +156,7 @@ final class RowResults implements Closeable {
 
     private static @Nullable Remark findRemark(Payout payout) {
         return switch (payout.wageStatus()) {
-            case PAID, PAID_EARLIER -> null;
+            case SUBMITTED, PAID, PAID_EARLIER -> null;
             case PENDING -> payout.gap() == null ? null : Remark.RECOVERED;
             case REPLACED -> Remark.REPLACED;
             case FAILED, DISPUTED -> Remark.UNPAID;

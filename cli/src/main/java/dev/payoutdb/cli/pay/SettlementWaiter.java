@@ -111,7 +111,9 @@ final class SettlementWaiter {
                 openRows.add(new OpenRow(open.row(), payout.replacedBy()));
             } else if (payout != null
                     && !isTimedOut
-                    && (payout.state() == PayoutState.PENDING || payout.state() == PayoutState.UNCERTAIN)) {
+                    && (payout.state() == PayoutState.PENDING
+                            || payout.state() == PayoutState.SUBMITTED
+                            || payout.state() == PayoutState.UNCERTAIN)) {
                 openRows.add(open);
             } else {
                 recordResult(open, payout);
@@ -148,6 +150,7 @@ final class SettlementWaiter {
                         .formatted(
                                 payout.bankReturn() == null ? "declined" : "returned",
                                 code == null ? "" : " with the code " + code);
+            case SUBMITTED -> "the bank has accepted it, and has not settled it within --wait-timeout";
             case CANCELLED -> "it was cancelled";
             case UNCERTAIN -> "it may have reached the bank, and waits for a receipt or an operator";
             default -> "it did not settle within --wait-timeout";

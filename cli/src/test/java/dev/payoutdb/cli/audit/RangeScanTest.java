@@ -74,6 +74,7 @@ class RangeScanTest {
                 null,
                 null,
                 null,
+                null,
                 List.of(node),
                 List.of(),
                 List.of());

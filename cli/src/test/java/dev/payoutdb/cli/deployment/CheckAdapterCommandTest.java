@@ -77,6 +77,31 @@ class CheckAdapterCommandTest {
                 .contains(expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "{\"settlement_delay_ms\": 1, \"repeated_event_probability\": 1, \"change_notice_probability\": 1}|0|log is oldest first",
+                "{\"settlement_delay_ms\": 600000, \"changes_entries\": true, \"masks_account_numbers\": true}|0|log is oldest first",
+                "{\"settlement_delay_ms\": 600000, \"lists_only_settled\": true}|1|lists a payout only once it has settled"
+            })
+    void checksABankThatSettlesLater(String bankSettings, int expectedExitCode, String expectedText)
+            throws IOException {
+        Path tokenFile = Files.writeString(directory.resolve("token"), "secret");
+        try (ProviderServer bank =
+                ProviderServer.start(directory.resolve("bank"), "127.0.0.1", 0, "secret", bankSettings)) {
+            CommandRun run = CommandRun.run(
+                            "check-adapter",
+                            "--sandbox-url=http://127.0.0.1:" + bank.getPort(),
+                            "--token-file=" + tokenFile,
+                            "--yes")
+                    .expectExit(expectedExitCode);
+
+            assertThat(run.output() + run.errorOutput()).contains(expectedText);
+            assertThat(bank.getReceiptCount()).isEqualTo(expectedExitCode == 0 ? 3 : 0);
+        }
+    }
+
     @Test
     void exampleDoesNotRepeatSubmissionWhoseReplyIsLost() throws IOException {
         assertThat(checkAdapter("final class", "final class", "{\"lost_reply_probability\": 1}")

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sums of a pay run over all shards.
  *
- * @param settled whether no payout is pending or uncertain
+ * @param settled whether no payout is pending, uncertain or submitted
  * @param fullyPaid whether every line is paid, itself or through a replacement in this run, and none has an open conflict
  * @param controlTotal {@code verified}, or {@code none} if a file had none, so that {@code fullyPaid} covers only the rows that it had
  * @param corrects the cancelled runs that this run corrects
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacedElsewhereCount the payouts whose replacement is not in this run
  * @param withdrawnCount the payouts that were cancelled on request or written off
  * @param missingCount at least this many keys of the manifest have no payout in this run
- * @param owed the payouts that are pending or uncertain, or have failed and need a replacement
+ * @param owed the payouts that are pending, uncertain or submitted, or have failed and need a replacement
  * @param cancelled whether every shard has the {@code cancellation}
  * @param cancelledEarlierCount the rows that were cancelled by their key, and are not written off
  * @param stoppedCount the rows that the run's cancellation has stopped, which are unpaid for good and not owed

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param reissueRefusal why a payout that may be replaced may not be reissued
  * @param rejection set if the bank has rejected a request with this payout, and has no receipt for it
  * @param holdReason {@code schedule} or {@code approval} while the payout is held, and otherwise null
+ * @param overdue whether the payout is submitted, and the bank has reported no result in time
+ * @param settlementDate the bank's text; the expected date while the payout is submitted
  */
 public record Payout(
         String idempotencyKey,
@@ -63,7 +65,11 @@ public record Payout(
         @Nullable Rejection rejection,
         @Nullable String releaseAt,
         @Nullable LocalDate payDate,
-        @Nullable String holdReason) {
+        @Nullable String holdReason,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean overdue,
+        @Nullable String traceNumber,
+        @Nullable String settlementDate,
+        @Nullable List<ChangeNotice> changeNotices) {
     public Payout {
         allowedActions = allowedActions == null ? List.of() : List.copyOf(allowedActions);
     }
@@ -78,7 +84,14 @@ public record Payout(
             boolean declined,
             boolean reversed,
             @Nullable Long amountMinor,
-            @Nullable String currency) {}
+            @Nullable String currency,
+            @Nullable String dishonorCode) {}
+
+    /** The worker's bank asks for other details in later payments. {@code correctedData} is masked if it may have an account number. */
+    public record ChangeNotice(
+            String receiptId,
+            @Nullable String code,
+            @Nullable String correctedData) {}
 
     /**
      * The bank's rejections of requests with this payout.

@@ -10,6 +10,8 @@ public enum PayoutState {
     /** It may have reached the bank. */
     @JsonEnumDefaultValue
     UNCERTAIN,
+    /** The bank has accepted it, and its result is open. */
+    SUBMITTED,
     PAID,
     DECLINED,
     /** Closed without a payment. */

@@ -20,6 +20,7 @@ public record Shard(
         @Nullable Long pendingCount,
         @Nullable Long heldCount,
         @Nullable Long uncertainCount,
+        @Nullable Long overdueCount,
         @Nullable Long unresolvedCount,
         @Nullable Long lateReceiptCount,
         @Nullable Boolean outboxPaused,

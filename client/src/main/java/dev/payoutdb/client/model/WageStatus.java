@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum WageStatus {
     PENDING,
     UNCERTAIN,
+    SUBMITTED,
     PAID,
     /** A payout that this one replaces has paid the wage. */
     PAID_EARLIER,

@@ -1,6 +1,7 @@
 package dev.payoutdb.testbed.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -29,9 +30,19 @@ public final class ApiModel {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time));
     }
 
-    /** Returns whether {@code state} is one that never turns back. */
+    /** Returns whether {@code state}, as in {@link Payout#getBankState}, is a result of the bank. */
     public static boolean isFinalState(String state) {
-        return state.equals("paid") || state.equals("declined");
+        return state.equals("paid") || state.equals("declined") || state.equals("returned");
+    }
+
+    /** Returns whether a payout that the bank has received may go from the bank state {@code earlier} to {@code later}. */
+    public static boolean mayFollow(String earlier, String later) {
+        return earlier.equals(later)
+                || switch (earlier) {
+                    case "submitted" -> isFinalState(later);
+                    case "paid" -> later.equals("returned");
+                    default -> !isFinalState(earlier);
+                };
     }
 
     /** The fields that a client submits. */
@@ -65,6 +76,8 @@ public final class ApiModel {
 
     public record Commit(int shard, long epoch, long position) {}
 
+    public record BankReturn(String receiptId) {}
+
     public record Gap(List<String> ledgerIds, String status) {}
 
     public record Payout(
@@ -82,8 +95,14 @@ public final class ApiModel {
             Commit commit,
             String location,
             @Nullable Gap gap,
-            boolean replayed)
+            boolean replayed,
+            @JsonProperty("return") @Nullable BankReturn bankReturn)
             implements Content {
+        /** Returns the state, or {@code returned} for a payout that is declined because its money came back. */
+        public String getBankState() {
+            return bankReturn != null && state.equals("declined") ? "returned" : state;
+        }
+
         public boolean isUnresolved() {
             return gap != null && gap.status().equals("unresolved");
         }

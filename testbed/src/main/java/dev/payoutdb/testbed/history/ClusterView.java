@@ -18,7 +18,7 @@ public interface ClusterView {
 
     void forEachLedgerEntry(String ledgerId, Consumer<Payout> consumer);
 
-    /** Returns a lazy stream of the payouts in {@code state}, which is {@code pending} or {@code uncertain}. */
+    /** Returns a lazy stream of the payouts in {@code state}, which is {@code pending}, {@code submitted} or {@code uncertain}. */
     Stream<Payout> streamPayouts(String state);
 
     /** Returns one element for each of {@code keys}, in order. */

@@ -81,6 +81,7 @@ public final class HistoryChecker {
 
     private boolean isSettled() {
         if (!view.listShards().stream().allMatch(shard -> shard.state().equals("serving"))
+                || view.streamPayouts("submitted").findAny().isPresent()
                 || !view.streamPayouts("pending").allMatch(Payout::isUnresolved)) {
             return false;
         }

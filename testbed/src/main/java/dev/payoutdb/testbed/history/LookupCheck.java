@@ -89,8 +89,7 @@ final class LookupCheck {
         Observation newest = newestObservations.get(index);
         if (newest != null
                 && (payout.version() < newest.version()
-                        || (ApiModel.isFinalState(newest.state())
-                                && !newest.state().equals(payout.state())))) {
+                        || !ApiModel.mayFollow(newest.state(), payout.getBankState()))) {
             context.report(
                     Promise.P3, "a payout's final state is older than a read showed", newest + " became " + payout);
         }

@@ -44,7 +44,12 @@ public record Observation(
         return payout == null
                 ? new Observation(exchange, kind, index, ABSENT, "", false)
                 : new Observation(
-                        exchange, kind, index, payout.version(), payout.state().intern(), payout.destination() != null);
+                        exchange,
+                        kind,
+                        index,
+                        payout.version(),
+                        payout.getBankState().intern(),
+                        payout.destination() != null);
     }
 
     public static Observation fromAccount(Exchange exchange, Kind kind, int account, long payoutCount) {

@@ -126,8 +126,8 @@ final class ReadCheck {
                     if (!sameState || previous.hasDestination() != observation.hasDestination()) {
                         reportViolation("one version of a payout has two contents", observation, previous);
                     }
-                } else if (!sameState && ApiModel.isFinalState(previous.state())) {
-                    reportViolation("a paid or declined payout changed its state", observation, previous);
+                } else if (!ApiModel.mayFollow(previous.state(), observation.state())) {
+                    reportViolation("a submitted, paid or declined payout changed its state", observation, previous);
                 }
             }
             previous = observation;

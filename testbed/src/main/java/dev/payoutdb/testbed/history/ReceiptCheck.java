@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,6 +30,13 @@ final class ReceiptCheck {
     private final FenceCheck fenceCheck;
     private final Map<StoredPayouts, BitSet> arrivals = new HashMap<>();
     private final Map<StoredPayouts, Map<Integer, Observation>> firstFinalObservations = new HashMap<>();
+    /** By payout index, the IDs of the arrivals that the provider has accepted first. Their results are later entries. */
+    private final Map<StoredPayouts, Map<Integer, String>> acceptedIds = new HashMap<>();
+
+    /** The payouts whose stored state needs a later entry of the log than their arrival, which has not been read yet. */
+    private final Map<StoredPayouts, BitSet> unconfirmedResults = new HashMap<>();
+
+    private final Set<String> acceptedForeignIds = new HashSet<>();
     private final LongSet foreignKeyHashes = new LongOpenHashSet();
     private final Histogram latencyMicros = new Histogram(3);
 
@@ -43,11 +52,16 @@ final class ReceiptCheck {
             view.forEachReceipt(this::checkReceipt);
         }
         for (StoredPayouts store : context.getStores()) {
+            getUnconfirmedResults(store).stream()
+                    .forEach(index -> context.report(
+                            Promise.API, "a payout has a result that the provider's log lacks", store.describe(index)));
             BitSet arrived = getArrivals(store);
             for (int index = arrived.nextClearBit(0);
                     index < store.getSize();
                     index = arrived.nextClearBit(index + 1)) {
-                if (ApiModel.isFinalState(store.getState(index)) || store.isReconstructed(index)) {
+                if (ApiModel.isFinalState(store.getState(index))
+                        || store.getState(index).equals("submitted")
+                        || store.isReconstructed(index)) {
                     context.report(
                             Promise.API,
                             "a paid, declined or reconstructed payout has no receipt",
@@ -73,10 +87,20 @@ final class ReceiptCheck {
     }
 
     private void checkReceipt(Receipt receipt) {
-        context.addCount(Tally.RECEIPTS, 1);
+        if (receipt.result().equals("corrected")) {
+            return;
+        }
+        boolean isReturn = receipt.result().equals("returned");
         CheckContext.Reference reference = context.resolveKey(receipt.idempotencyKey(), "the provider's log")
                 .orElse(null);
         if (reference == null) {
+            if (isReturn || acceptedForeignIds.contains(receipt.receiptId())) {
+                return;
+            }
+            if (receipt.result().equals("submitted")) {
+                acceptedForeignIds.add(receipt.receiptId());
+            }
+            context.addCount(Tally.RECEIPTS, 1);
             if (!foreignKeyHashes.add(Hashing.murmur3_128()
                     .hashString(receipt.idempotencyKey(), StandardCharsets.UTF_8)
                     .asLong())) {
@@ -87,17 +111,29 @@ final class ReceiptCheck {
         StoredPayouts store = reference.store();
         int index = reference.index();
         if (receipt.destination() == null
-                || !KeySpace.matchesContent(store.getHistory().getRequest(index), receipt, false)) {
+                || !KeySpace.matchesContent(
+                        store.getHistory().getRequest(index),
+                        receipt,
+                        receipt.destination().accountNumber().startsWith("*"))) {
             context.report(
                     Promise.P1,
                     "a receipt differs from its request",
                     "expected " + store.getHistory().getRequest(index) + ", was " + receipt);
         }
+        Map<Integer, String> idsByIndex = acceptedIds.computeIfAbsent(store, _ -> new HashMap<>());
+        if (isReturn || receipt.receiptId().equals(idsByIndex.get(index))) {
+            compareResult(store, index, receipt);
+            return;
+        }
+        context.addCount(Tally.RECEIPTS, 1);
         if (getArrivals(store).get(index)) {
             context.report(Promise.P2, "a key arrived at the provider again", store.describe(index) + ": " + receipt);
             return;
         }
         getArrivals(store).set(index);
+        if (receipt.result().equals("submitted")) {
+            idsByIndex.put(index, receipt.receiptId());
+        }
         if (!store.isStored(index)) {
             context.report(Promise.P1, "a receipt has no payout", receipt);
             return;
@@ -138,19 +174,43 @@ final class ReceiptCheck {
                                 observation -> observation.exchange().receivedMicros()))));
     }
 
+    private BitSet getUnconfirmedResults(StoredPayouts store) {
+        return unconfirmedResults.computeIfAbsent(store, _ -> new BitSet());
+    }
+
+    /** Compares {@code event}, a later entry about an arrival, with the stored state. */
+    private void compareResult(StoredPayouts store, int index, Receipt event) {
+        String state = store.getState(index);
+        if (state.equals(event.result())) {
+            getUnconfirmedResults(store).clear(index);
+        } else if (ApiModel.mayFollow(state, event.result())) {
+            context.addCount(Tally.UNSETTLED_WITH_RECEIPT, 1);
+        } else if (!ApiModel.mayFollow(event.result(), state)) {
+            context.report(
+                    Promise.API,
+                    "a payout's state or receipt_id differs from its receipt",
+                    store.describe(index) + ": " + event);
+        }
+    }
+
     private BitSet getArrivals(StoredPayouts store) {
         return arrivals.computeIfAbsent(store, _ -> new BitSet());
     }
 
     private void compareState(StoredPayouts store, int index, Receipt receipt) {
         String state = store.getState(index);
-        if (ApiModel.isFinalState(state)
-                && !(state.equals(receipt.result()) && store.matchesReceiptId(index, receipt.receiptId()))) {
+        boolean hasReceipt = ApiModel.isFinalState(state) || state.equals("submitted");
+        boolean isAhead = !state.equals(receipt.result()) && ApiModel.mayFollow(receipt.result(), state);
+        boolean isBehind = state.equals("submitted") && !state.equals(receipt.result());
+        getUnconfirmedResults(store).set(index, hasReceipt && isAhead);
+        if (hasReceipt
+                && !((isAhead || isBehind || state.equals(receipt.result()))
+                        && store.matchesReceiptId(index, receipt.receiptId()))) {
             context.report(
                     Promise.API,
                     "a payout's state or receipt_id differs from its receipt",
                     store.describe(index) + ": " + receipt);
-        } else if (!ApiModel.isFinalState(state) || store.isUnresolved(index)) {
+        } else if (!hasReceipt || isBehind || store.isUnresolved(index)) {
             context.addCount(Tally.UNSETTLED_WITH_RECEIPT, 1);
         }
     }

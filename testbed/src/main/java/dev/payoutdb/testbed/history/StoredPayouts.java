@@ -9,7 +9,7 @@ import java.util.Objects;
 /** What the final lookups showed of each payout of one history. Threads may write different indexes. */
 final class StoredPayouts {
     private static final List<String> STATES =
-            List.of("absent", "pending", "uncertain", "paid", "declined", "cancelled");
+            List.of("absent", "pending", "uncertain", "paid", "declined", "cancelled", "submitted", "returned");
 
     private final History history;
     private final byte[] states;
@@ -31,7 +31,7 @@ final class StoredPayouts {
     }
 
     void put(int index, Payout payout) {
-        int state = STATES.indexOf(payout.state());
+        int state = STATES.indexOf(payout.getBankState());
         checkArgument(state > 0, "payout has an undocumented state: %s", payout);
         states[index] = (byte) state;
         unresolved[index] = payout.isUnresolved();

@@ -13,7 +13,8 @@ public enum Tally {
     /** Pending payouts that have a body, so the outbox should send them. */
     PENDING,
     UNCERTAIN,
-    /** Pending, uncertain or unresolved payouts for which the provider has a receipt. */
+    SUBMITTED,
+    /** Payouts that are unresolved although the provider has a receipt, or lack its receipt, result or return. */
     UNSETTLED_WITH_RECEIPT,
     RECOVERED,
     RECONSTRUCTED,

@@ -47,7 +47,13 @@ public record Verdict(List<Violation> violations, Map<Tally, Long> counts, Laten
         text.append(formatCounts(
                 "Payouts", Tally.SENT, Tally.ACKNOWLEDGED, Tally.NOT_COMMITTED, Tally.STORED, Tally.RECEIPTS));
         text.append(formatCounts(
-                "States", Tally.PAID, Tally.DECLINED, Tally.PENDING, Tally.UNCERTAIN, Tally.UNSETTLED_WITH_RECEIPT));
+                "States",
+                Tally.PAID,
+                Tally.DECLINED,
+                Tally.PENDING,
+                Tally.UNCERTAIN,
+                Tally.SUBMITTED,
+                Tally.UNSETTLED_WITH_RECEIPT));
         text.append(formatCounts(
                 "Gaps", Tally.LEDGERS, Tally.UNSIGNED_LEDGERS, Tally.RECOVERED, Tally.RECONSTRUCTED, Tally.UNRESOLVED));
         text.append(formatCounts(

@@ -11,16 +11,30 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One arrival, or the return of one.
+ * One arrival, or a later entry about one.
  *
  * @param index the number of earlier receipts in the log
  */
 record LoggedReceipt(int index, long receivedAtMs, ReceiptResult result, PayoutRequest payout) {
     private static final String ID_PREFIX = "rcpt_";
+    private static final int TRACE_NUMBER_COUNT = 10_000_000;
     private static final int ESTIMATED_JSON_BYTES = 400;
 
     String getId() {
         return formatId(index);
+    }
+
+    /** Returns the index of the entry whose ID this one shows. */
+    int getReceiptIndex() {
+        return result instanceof ReceiptResult.Event event && event.kind() != ReceiptResult.Event.Kind.CORRECTED
+                ? event.arrivalIndex()
+                : index;
+    }
+
+    /** Returns whether this entry says that the bank has paid its receipt. */
+    boolean isPayment() {
+        return result instanceof ReceiptResult.Paid
+                || (result instanceof ReceiptResult.Event event && event.kind() == ReceiptResult.Event.Kind.PAID);
     }
 
     static String formatId(int index) {
@@ -69,8 +83,13 @@ record LoggedReceipt(int index, long receivedAtMs, ReceiptResult result, PayoutR
             }
             generator.writeStartObject();
             PayoutJson.writeRequestFields(generator, receipt.payout);
-            generator.writeStringField("receipt_id", receipt.getId());
+            generator.writeStringField("receipt_id", formatId(receipt.getReceiptIndex()));
             receipt.result.writeFields(generator);
+            if (receipt.result instanceof ReceiptResult.Event event && event.kind() == ReceiptResult.Event.Kind.PAID) {
+                generator.writeStringField(
+                        "trace_number", "01100001%07d".formatted(event.arrivalIndex() % TRACE_NUMBER_COUNT));
+                generator.writeStringField("settlement_date", formattedTime.substring(0, formattedTime.indexOf('T')));
+            }
             generator.writeStringField("received_at", formattedTime);
             generator.writeEndObject();
         }

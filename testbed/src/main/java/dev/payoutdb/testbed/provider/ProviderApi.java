@@ -82,6 +82,8 @@ final class ProviderApi {
         if (!settings.bankAccountId().isEmpty()) {
             response.putHeader("Bank-Account-Id", settings.bankAccountId() + accountIdSuffix);
         }
+        response.putHeader("Receipt-List", settings.changesEntries() ? "changing" : "append-only")
+                .putHeader("Receipts-Listed-From", settings.listsOnlySettled() ? "settlement" : "acceptance");
         if (settings.echoesOrigin()) {
             response.putHeader("Echoes-Origin", "true");
         }
@@ -132,7 +134,7 @@ final class ProviderApi {
             case "GET /v1/stats" ->
                 createReply(JsonNodeFactory.instance
                         .objectNode()
-                        .put("receipt_count", log.getReceiptCount())
+                        .put("receipt_count", log.countReceiptsWithoutEvents())
                         .put("duplicate_count", log.getDuplicateCount())
                         .put("held_request_count", heldRequestCount)
                         .toString());
@@ -159,7 +161,8 @@ final class ProviderApi {
                             : appendArrivals(arrivals);
                 })
                 .compose(receipts -> withMinimumDelay(
-                        settings.latencyMs() - inboundMs, runBlocking(() -> LoggedReceipt.encodeReceipts(receipts))))
+                        settings.latencyMs() - inboundMs,
+                        runBlocking(() -> LoggedReceipt.encodeReceipts(maskNumbers(receipts, settings)))))
                 .map(reply -> {
                     if (drawEvent(settings.lostReplyProbability())) {
                         throw new ConnectionLoss();
@@ -189,11 +192,45 @@ final class ProviderApi {
         }
         return payouts.stream()
                 .map(payout -> new ReceiptLog.Arrival(
-                        settings.normalizesPayouts() ? normalizePayout(payout) : payout,
-                        drawEvent(settings.declineProbability())
-                                ? new ReceiptResult.Declined()
-                                : new ReceiptResult.Paid()))
+                        settings.normalizesPayouts() ? normalizePayout(payout) : payout, drawFirstResult(settings)))
                 .toList();
+    }
+
+    private static ReceiptResult drawFirstResult(ProviderSettings settings) {
+        if (settings.settlementDelayMs() > 0) {
+            return new ReceiptResult.Accepted();
+        }
+        return drawEvent(settings.declineProbability()) ? new ReceiptResult.Declined() : new ReceiptResult.Paid();
+    }
+
+    private static List<LoggedReceipt> maskNumbers(List<LoggedReceipt> receipts, ProviderSettings settings) {
+        return settings.masksAccountNumbers() ? Lists.transform(receipts, ProviderApi::maskNumber) : receipts;
+    }
+
+    private static LoggedReceipt maskNumber(LoggedReceipt receipt) {
+        PayoutRequest.Builder payout = receipt.payout().toBuilder();
+        String number = payout.getDestination().getAccountNumber();
+        payout.getDestinationBuilder().setAccountNumber("****" + number.substring(Math.max(0, number.length() - 4)));
+        return new LoggedReceipt(receipt.index(), receipt.receivedAtMs(), receipt.result(), payout.build());
+    }
+
+    /** Returns {@code entries} as lookups and the log show them. */
+    private List<LoggedReceipt> presentEntries(List<LoggedReceipt> entries, ProviderSettings settings)
+            throws IOException {
+        List<LoggedReceipt> shown = new ArrayList<>(entries.size());
+        for (LoggedReceipt entry : selectVisible(entries, settings)) {
+            if (settings.changesEntries() && entry.result() instanceof ReceiptResult.Accepted) {
+                shown.add(new LoggedReceipt(
+                        entry.index(),
+                        entry.receivedAtMs(),
+                        log.findResult(entry).orElse(entry.result()),
+                        entry.payout()));
+            } else if (!settings.changesEntries() || entry.getReceiptIndex() == entry.index()) {
+                shown.add(entry);
+            }
+        }
+        shown.removeIf(entry -> settings.listsOnlySettled() && entry.result() instanceof ReceiptResult.Accepted);
+        return maskNumbers(changeResults(shown, settings), settings);
     }
 
     private static PayoutRequest normalizePayout(PayoutRequest payout) {
@@ -241,9 +278,12 @@ final class ProviderApi {
     private synchronized List<LoggedReceipt> appendReturns(List<String> keys, int codeNumber) throws IOException {
         List<ReceiptLog.Arrival> returns = new ArrayList<>();
         for (String key : new LinkedHashSet<>(keys)) {
-            log.findReceipts(key).stream()
+            List<LoggedReceipt> entries = log.findReceipts(key);
+            entries.stream()
+                    .filter(entry -> !(entry.result() instanceof ReceiptResult.Event))
                     .max(Comparator.comparingInt(LoggedReceipt::index))
-                    .filter(receipt -> receipt.result() instanceof ReceiptResult.Paid)
+                    .filter(newest -> entries.stream()
+                            .anyMatch(entry -> entry.isPayment() && entry.getReceiptIndex() == newest.index()))
                     .ifPresent(paid -> returns.add(new ReceiptLog.Arrival(
                             paid.payout(), new ReceiptResult.Returned(paid.index(), codeNumber))));
         }
@@ -263,7 +303,7 @@ final class ProviderApi {
         for (String key : new LinkedHashSet<>(keys)) {
             receipts.addAll(log.findReceipts(key));
         }
-        return LoggedReceipt.encodeReceipts(changeResults(selectVisible(receipts, settings), settings));
+        return LoggedReceipt.encodeReceipts(presentEntries(receipts, settings));
     }
 
     private Future<byte[]> handleList(HttpServerRequest request, ProviderSettings settings) {
@@ -280,7 +320,7 @@ final class ProviderApi {
                     : selectVisible(log.readRange(startIndex, pageSize + 1), settings);
             List<LoggedReceipt> page = receipts.subList(0, Math.min(pageSize, receipts.size()));
             return LoggedReceipt.encodePage(
-                    changeResults(selectVisible(page, settings), settings).stream()
+                    presentEntries(page, settings).stream()
                             .filter(receipt ->
                                     !receipt.payout().getIdempotencyKey().equals(settings.unloggedKey()))
                             .toList(),
@@ -398,7 +438,7 @@ final class ProviderApi {
                 .formatted(settings.maxPayoutsPerRequest(), payoutCount);
     }
 
-    private static boolean drawEvent(double probability) {
+    static boolean drawEvent(double probability) {
         return probability > 0 && ThreadLocalRandom.current().nextDouble() < probability;
     }
 }

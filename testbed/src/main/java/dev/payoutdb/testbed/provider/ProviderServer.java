@@ -27,6 +27,7 @@ public final class ProviderServer implements AutoCloseable {
     private final SandboxLog sandboxLog;
     private final SettingsFile settingsFile;
     private final int port;
+    private final Settler settler;
 
     private ProviderServer(Vertx vertx, ReceiptLog log, SandboxLog sandboxLog, SettingsFile settingsFile, int port) {
         this.vertx = vertx;
@@ -34,6 +35,7 @@ public final class ProviderServer implements AutoCloseable {
         this.sandboxLog = sandboxLog;
         this.settingsFile = settingsFile;
         this.port = port;
+        settler = new Settler(log, settingsFile);
     }
 
     /**
@@ -95,7 +97,7 @@ public final class ProviderServer implements AutoCloseable {
     }
 
     public int getReceiptCount() {
-        return log.getReceiptCount();
+        return log.countReceiptsWithoutEvents();
     }
 
     /** Returns the number of arrivals of a key that had arrived before. */
@@ -105,6 +107,7 @@ public final class ProviderServer implements AutoCloseable {
 
     @Override
     public void close() {
+        settler.close();
         waitFor(vertx.close());
         try {
             sandboxLog.close();

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * The simulated provider's limits and faults, which docs/bank-provider.md describes. A probability applies to each
- * request, except {@code declineProbability}, which applies to each payout.
+ * request, except those of a decline and of the events of a settlement, which apply to each payout.
  */
 public record ProviderSettings(
         int latencyMs,
@@ -40,10 +40,18 @@ public record ProviderSettings(
         int outageStatus,
         String bankAccountId,
         boolean servesSandbox,
-        boolean echoesOrigin) {
+        boolean echoesOrigin,
+        int settlementDelayMs,
+        double repeatedEventProbability,
+        double returnProbability,
+        double changeNoticeProbability,
+        boolean changesEntries,
+        boolean masksAccountNumbers,
+        boolean listsOnlySettled) {
 
     public static final ProviderSettings DEFAULTS = new ProviderSettings(
-            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", "", 0, "", false, false);
+            40, 1_000, 10_000, 0, 0, 0, 0, 0, 0, 0, 5_000, 0, 0, 0, "", false, false, "", "", "", 0, "", false, false,
+            0, 0, 0, 0, false, false, false);
 
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -65,6 +73,10 @@ public record ProviderSettings(
         checkMinimum("visibility_delay_ms", visibilityDelayMs, 0);
         checkProbability("throttle_after_acceptance_probability", throttleAfterAcceptanceProbability);
         checkProbability("rejection_probability", rejectionProbability);
+        checkMinimum("settlement_delay_ms", settlementDelayMs, 0);
+        checkProbability("repeated_event_probability", repeatedEventProbability);
+        checkProbability("return_probability", returnProbability);
+        checkProbability("change_notice_probability", changeNoticeProbability);
         checkArgument(
                 outageStatus == 0 || (outageStatus >= 300 && outageStatus <= 599),
                 "outage_status must be 0, or from 300 to 599, was %s",

@@ -44,6 +44,8 @@ final class ReceiptLog implements AutoCloseable {
 
     private final Thread writer = new Thread(this::runWriter, "receipt-log");
     private volatile long duplicateCount;
+    private volatile int eventCount;
+    private volatile int lastAcceptedIndex = -1;
     private long lastReceivedAtMs;
 
     private ReceiptLog(Path path, FileChannel file) {
@@ -81,6 +83,28 @@ final class ReceiptLog implements AutoCloseable {
 
     int getReceiptCount() {
         return index.getSize();
+    }
+
+    /** Returns the number of arrivals and returns. */
+    int countReceiptsWithoutEvents() {
+        // An event is counted before it is indexed, so this order of the reads never gives too many.
+        int entryCount = getReceiptCount();
+        return entryCount - eventCount;
+    }
+
+    /** Returns the index of the last arrival that was not settled at once, or -1. */
+    int getLastAcceptedIndex() {
+        return lastAcceptedIndex;
+    }
+
+    /** Returns the result of the arrival {@code accepted}, once it has one. */
+    Optional<ReceiptResult> findResult(LoggedReceipt accepted) throws IOException {
+        return findReceipts(accepted.payout().getIdempotencyKey()).stream()
+                .map(LoggedReceipt::result)
+                .filter(result -> result instanceof ReceiptResult.Event event
+                        && event.isResult()
+                        && event.arrivalIndex() == accepted.index())
+                .findFirst();
     }
 
     /** Returns the number of receipts whose key an earlier receipt has. */
@@ -170,11 +194,14 @@ final class ReceiptLog implements AutoCloseable {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes at a time.
     private void addToIndex(LoggedReceipt receipt, long endOffset) throws IOException {
         String key = receipt.payout().getIdempotencyKey();
-        if (!(receipt.result() instanceof ReceiptResult.Returned)
-                && !findReceipts(key).isEmpty()) {
+        if (receipt.result().isArrival() && !findReceipts(key).isEmpty()) {
             duplicateCount++;
         }
+        eventCount += receipt.result() instanceof ReceiptResult.Event ? 1 : 0;
         index.add(key, endOffset);
+        if (receipt.result() instanceof ReceiptResult.Accepted) {
+            lastAcceptedIndex = receipt.index();
+        }
     }
 
     private void recoverLog() throws IOException {

@@ -5,6 +5,7 @@ import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.Metric;
@@ -40,6 +41,27 @@ class FailoverIT extends AbstractClusterTest {
         assertThat(signed.required("signed_off_by").required("reason").asText()).isEqualTo("totals match");
         scenario.awaitPaidOnce(lostPayroll);
         scenario.awaitPaidOnce(heldPayroll);
+        assertPromisesKept();
+    }
+
+    @Test
+    void keepsThePromisesAtABankThatSettlesLater() throws IOException {
+        startCluster(createOptions()
+                .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 500)
+                .putProviderSetting("settlement_delay_ms", "2000")
+                .putProviderSetting("decline_probability", "0.05")
+                .putProviderSetting("repeated_event_probability", "0.2")
+                .putProviderSetting("change_notice_probability", "0.05")
+                .putProviderSetting("masks_account_numbers", "true"));
+        long epoch = getEpoch();
+        cluster.stallReplication(ReplicationScope.ALL);
+        scenario.submitNewPayroll(PAYROLL_SIZE, 0);
+
+        cluster.destroy(FIRST_PRIMARY);
+
+        Ledger ledger = scenario.awaitSignedOffLedger(0, epoch);
+        assertThat(ledger.getCount("recovered")).isEqualTo(PAYROLL_SIZE);
+        assertThat(ledger.contradictionCount()).isZero();
         assertPromisesKept();
     }
 

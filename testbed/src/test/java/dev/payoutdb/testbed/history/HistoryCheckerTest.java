@@ -89,6 +89,31 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void countsAnAcceptanceAndItsEventsAsOneArrival() {
+        Receipt settlement = cluster.receipts.get(ON_PRIMARY);
+        Receipt acceptance = withField(settlement, "result", "submitted");
+        cluster.receipts.set(ON_PRIMARY, acceptance);
+        assertViolation(Promise.API, "a result that the provider's log lacks");
+
+        cluster.receipts.addAll(List.of(settlement, acceptance, settlement));
+        assertThat(checkHistory().violations()).isEmpty();
+        assertThat(checkHistory().isSettled()).isTrue();
+
+        cluster.receipts.add(withField(settlement, "result", "declined"));
+        assertViolation(Promise.API, "differs from its receipt");
+
+        cluster.receipts.add(withField(acceptance, "receipt_id", "other"));
+        assertViolation(Promise.P2, "arrived at the provider again");
+    }
+
+    @Test
+    void findsASubmittedPayoutThatBecomesPendingAgain() {
+        observePayout(1, 20, Observation.NO_BUDGET, ON_PRIMARY, 50, "submitted");
+        observePayout(1, 21, Observation.NO_BUDGET, ON_PRIMARY, 60, "pending");
+        assertThat(checkHistory().violations()).singleElement().asString().contains("changed its state");
+    }
+
+    @Test
     void findsMissingPayout() {
         cluster.payouts.remove(getKey(ON_PRIMARY));
         assertViolation(Promise.P1, "acknowledged payout is missing");
@@ -594,7 +619,8 @@ class HistoryCheckerTest {
                 commit,
                 "primary",
                 null,
-                false);
+                false,
+                null);
     }
 
     private static Payout moveToLedger(Payout payout) {

@@ -297,6 +297,7 @@ class LoadGeneratorTest {
                 new Commit(0, 1, 1),
                 "primary",
                 null,
-                true);
+                true,
+                null);
     }
 }

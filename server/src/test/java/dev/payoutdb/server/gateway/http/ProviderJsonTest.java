@@ -66,6 +66,26 @@ class ProviderJsonTest {
         assertThat(receipt.getLacksAmount()).isEqualTo(expectedLacksAmount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"submitted", "Accepted", "pending"})
+    void readsAnAcceptanceWithItsTraceNumber(String result) {
+        Receipt receipt = decodeEntry(
+                VALID_RECEIPT.replace("\"paid\"", "\"%s\", \"trace_number\": \"011000010000007\"".formatted(result)));
+
+        assertThat(receipt.getSubmitted()).isTrue();
+        assertThat(receipt.getTrace().getTraceNumber()).isEqualTo("011000010000007");
+    }
+
+    @Test
+    void readsNeitherANotificationOfChangeNorADishonorAsAPaymentOrAReturn() {
+        String fields = "\"%s\", \"code\": \"X1\", \"returned_receipt_id\": \"r0\", \"corrected_data\": \"7\"";
+
+        assertThat(decodeEntry(VALID_RECEIPT.replace("\"paid\"", fields.formatted("corrected"))))
+                .isEqualTo(BankProvider.createChangeNotice("k1", "r1", "X1", "7"));
+        assertThat(decodeEntry(VALID_RECEIPT.replace("\"paid\"", fields.formatted("dishonored"))))
+                .isEqualTo(BankProvider.createDishonor("k1", "r1", "X1"));
+    }
+
     @Test
     void readsAReplyWhoseLastStringEndsInABackslash() {
         byte[] json = "{\"data\": [{\"idempotency_key\": \"a\", \"name\": \"A\\\"}]}".getBytes(StandardCharsets.UTF_8);
@@ -269,5 +289,12 @@ class ProviderJsonTest {
 
     private static ReadResult decodePage(String json) {
         return ProviderJson.decodeReceipts(json.getBytes(StandardCharsets.UTF_8), "data");
+    }
+
+    private static Receipt decodeEntry(String entry) {
+        byte[] json = "{\"data\": [%s]}".formatted(entry).getBytes(StandardCharsets.UTF_8);
+        return ((ReadResult.Page) ProviderJson.decodeReceipts(json, "data"))
+                .receipts()
+                .getFirst();
     }
 }
