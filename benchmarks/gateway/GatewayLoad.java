@@ -25,6 +25,8 @@ import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.Gateway;
 import dev.payoutdb.server.gateway.http.HttpBankProvider;
+import dev.payoutdb.server.transport.Lane;
+import dev.payoutdb.server.transport.MessagePolicy;
 import dev.payoutdb.server.transport.NettyEventLoop;
 import dev.payoutdb.server.transport.NettyTransport;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
