@@ -20,6 +20,7 @@ public final class PositionTable<V> implements WriteBackTable {
     private record Change<V>(@Nullable V row, boolean inserted) {}
 
     private static final int ENTRY_BYTES = 80;
+    private static final int MAX_GROWN_PAGE_SIZE = 1_024;
 
     private final KeyValueStore store;
     private final byte prefix;
@@ -60,12 +61,13 @@ public final class PositionTable<V> implements WriteBackTable {
     public NavigableMap<Long, V> scan(long afterPosition, long lastPosition, int limit) {
         NavigableMap<Long, V> rows = new TreeMap<>();
         long cursor = afterPosition;
-        while (rows.isEmpty() && cursor < lastPosition) {
-            List<Row> stored = store.scan(encodeKey(cursor + 1), encodeKey(lastPosition + 1), limit);
+        // Each read of the store walks its tombstones, so a run of unwritten deletions must take few reads.
+        for (int pageSize = limit; rows.isEmpty() && cursor < lastPosition; pageSize = growPageSize(pageSize)) {
+            List<Row> stored = store.scan(encodeKey(cursor + 1), encodeKey(lastPosition + 1), pageSize);
             stored.forEach(row -> rows.put(decodeKey(row.key()), decoder.apply(row.value())));
-            long completeThrough = stored.size() < limit ? lastPosition : rows.lastKey();
-            completeThrough = overlay(frozen, cursor, completeThrough, limit, rows);
-            completeThrough = overlay(dirty, cursor, completeThrough, limit, rows);
+            long completeThrough = stored.size() < pageSize ? lastPosition : rows.lastKey();
+            completeThrough = overlay(frozen, cursor, completeThrough, pageSize, rows);
+            completeThrough = overlay(dirty, cursor, completeThrough, pageSize, rows);
             rows.tailMap(completeThrough, false).clear();
             cursor = completeThrough;
         }
@@ -73,6 +75,10 @@ public final class PositionTable<V> implements WriteBackTable {
             rows.pollLastEntry();
         }
         return rows;
+    }
+
+    private static int growPageSize(int pageSize) {
+        return Math.max(pageSize, (int) Math.min(8L * pageSize, MAX_GROWN_PAGE_SIZE));
     }
 
     public NavigableMap<Long, V> scanAll() {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -12,6 +13,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +48,26 @@ class PositionTableTest {
                 assertThat(scanInPages(table, position, random.nextInt(1, 40)))
                         .isEqualTo(model.tailMap(position, false));
             }
+        }
+    }
+
+    @Test
+    void readsTheStoreOnlyAFewTimesBeforeManyUnwrittenDeletions(@TempDir Path directory) {
+        try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+            AtomicInteger scanCount = new AtomicInteger();
+            KeyValueStore countingStore = Reflection.newProxy(KeyValueStore.class, (_, method, arguments) -> {
+                scanCount.addAndGet(method.getName().equals("scan") ? 1 : 0);
+                return method.invoke(store, arguments);
+            });
+            PositionTable<String> table = new PositionTable<>(
+                    countingStore, 'o', row -> row.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+            LongStream.rangeClosed(1, 4_000).forEach(position -> table.insert(position, "row"));
+            store.write(table.freezeGeneration());
+            table.dropFrozenGeneration();
+            LongStream.range(1, 4_000).forEach(table::delete);
+
+            assertThat(table.scan(0, 1)).containsOnlyKeys(4_000L);
+            assertThat(scanCount.get()).isBetween(1, 10);
         }
     }
 
