@@ -7,7 +7,9 @@ import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.store.Account;
 import dev.payoutdb.server.node.state.store.RowTable;
 import dev.payoutdb.server.node.state.transitions.ParsedChunk;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The stored rows that applying a slice needs, apart from those of rare records. */
@@ -24,36 +26,41 @@ final class SliceRows {
 
     /** Reads and decodes the rows, on any thread. Without {@code readsPayouts}, it reads only those that new payouts need. */
     void readRows(Collection<ParsedChunk> chunks, boolean readsPayouts) {
+        List<PayoutRow> rows = new ArrayList<>();
+        List<String> namedKeys = new ArrayList<>();
         for (ParsedChunk chunk : chunks) {
+            rows.addAll(chunk.newPayouts());
             for (ParsedChunk.Entry entry : chunk.entries()) {
-                if (entry instanceof ParsedChunk.Payout payout) {
-                    readOwners(payout.row().getEvidence());
-                } else if (entry instanceof ParsedChunk.Claim claim) {
+                if (entry instanceof ParsedChunk.Claim claim) {
                     cacheHashCode(claim.idempotencyKey());
                 } else if (entry instanceof ParsedChunk.Other other) {
-                    addNamedKeys(other.record(), readsPayouts ? this::readPayout : SliceRows::cacheHashCode);
+                    addNamedKeys(other.record(), readsPayouts ? namedKeys::add : SliceRows::cacheHashCode);
                 }
             }
         }
+        for (PayoutRow row : payouts.readRows(namedKeys)) {
+            row.deriveFields();
+            rows.add(row);
+        }
+        readOwners(rows);
     }
 
     private static void cacheHashCode(String key) {
         var _ = key.hashCode();
     }
 
-    private void readPayout(String key) {
-        PayoutRow row = payouts.readRow(key);
-        if (row != null) {
-            row.deriveFields();
-            readOwners(row.getEvidence());
+    private void readOwners(List<PayoutRow> rows) {
+        List<String> accountIds = new ArrayList<>(rows.size());
+        List<String> payRunIds = new ArrayList<>();
+        for (PayoutRow row : rows) {
+            PayoutEvidence evidence = row.getEvidence();
+            accountIds.add(evidence.getAccountId());
+            if (!evidence.getPayRunId().isEmpty()) {
+                payRunIds.add(evidence.getPayRunId());
+            }
         }
-    }
-
-    private void readOwners(PayoutEvidence evidence) {
-        accounts.readRow(evidence.getAccountId());
-        if (!evidence.getPayRunId().isEmpty()) {
-            payRuns.readRow(evidence.getPayRunId());
-        }
+        accounts.readRows(accountIds);
+        payRuns.readRows(payRunIds);
     }
 
     /** Runs {@code task} on the event loop, with these rows instead of the store's. */

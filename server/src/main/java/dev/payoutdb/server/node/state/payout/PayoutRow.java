@@ -144,7 +144,7 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         writer.writeVarint(StoredPayout.VERSION_FIELD_NUMBER, version);
         writer.writeVarint(StoredPayout.CREATED_AT_MS_FIELD_NUMBER, createdAtMs);
         writer.writeVarint(StoredPayout.UPDATED_AT_MS_FIELD_NUMBER, updatedAtMs);
-        writer.writeBytes(StoredPayout.RECEIPT_ID_FIELD_NUMBER, StateLayout.encodeString(receiptId));
+        writer.writeString(StoredPayout.RECEIPT_ID_FIELD_NUMBER, receiptId);
         writer.writeVarint(StoredPayout.BATCH_POSITION_FIELD_NUMBER, batchPosition);
         writer.writeBytes(StoredPayout.PREVIOUS_KEY_FIELD_NUMBER, previousKey);
         writer.writeVarint(StoredPayout.CHANGE_POSITION_FIELD_NUMBER, changePosition);
@@ -295,7 +295,19 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         var _ = getEvidence().getIdempotencyKey().hashCode();
     }
 
-    /** {@linkplain MemoryLoads Touches} what the rules read of {@code rows}, and returns their accounts' IDs. */
+    /** {@linkplain MemoryLoads Touches} what the rules read of {@code rows} for a change that has no version. */
+    public static void touchFields(List<PayoutRow> rows) {
+        long sum = 0;
+        for (PayoutRow row : rows) {
+            PayoutEvidence payout = row.getEvidence();
+            sum += row.commitPosition
+                    + payout.getAmountMinor()
+                    + payout.getPayRunId().length();
+        }
+        MemoryLoads.keepResult(sum);
+    }
+
+    /** Touches what the rules read of {@code rows} for any change, and returns their accounts' IDs. */
     public static List<String> touchRows(List<PayoutRow> rows) {
         long sum = 0;
         for (PayoutRow row : rows) {

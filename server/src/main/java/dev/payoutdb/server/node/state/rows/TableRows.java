@@ -127,9 +127,10 @@ public final class TableRows implements ShardRows {
     private void touchPayouts(List<String> idempotencyKeys, boolean touchesAccounts) {
         List<PayoutRow> payouts = new ArrayList<>(idempotencyKeys.size());
         state.tables.payouts.touchRows(idempotencyKeys, payouts);
-        List<String> accountIds = PayoutRow.touchRows(payouts);
         if (touchesAccounts) {
-            touchAccounts(accountIds);
+            touchAccounts(PayoutRow.touchRows(payouts));
+        } else {
+            PayoutRow.touchFields(payouts);
         }
     }
 

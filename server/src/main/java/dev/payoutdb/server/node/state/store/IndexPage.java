@@ -32,10 +32,6 @@ public final class IndexPage implements RowWriter.Encodable {
         return keys.size();
     }
 
-    long getLastPosition() {
-        return positions.getLong(positions.size() - 1);
-    }
-
     public int getEncodedBytes() {
         return keys.isEmpty()
                 ? 0

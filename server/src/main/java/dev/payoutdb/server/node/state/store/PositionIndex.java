@@ -20,7 +20,12 @@ public final class PositionIndex implements WriteBackTable {
     private final PositionTable<byte[]> pages;
 
     private final RowWriter writer = new RowWriter();
-    private final IndexPage openPage = new IndexPage(PositionIndexPage.getDefaultInstance());
+
+    // The two fields of the open page. A key is copied while it is in the processor's cache.
+    private final RowWriter openPositions = new RowWriter();
+    private final RowWriter openKeys = new RowWriter();
+    private int openEntryCount;
+    private long lastPosition;
 
     public PositionIndex(KeyValueStore store, char prefix) {
         pages = new PositionTable<>(store, prefix, Function.identity(), Function.identity());
@@ -28,8 +33,11 @@ public final class PositionIndex implements WriteBackTable {
 
     /** Adds the next entry. {@code idempotencyKey} is in UTF-8. */
     public void append(long position, byte[] idempotencyKey) {
-        openPage.addEntry(position, idempotencyKey);
-        if (openPage.getEntryCount() == PAGE_ENTRY_COUNT) {
+        openPositions.writeRawVarint(position);
+        openKeys.beginNestedField(PositionIndexPage.IDEMPOTENCY_KEYS_FIELD_NUMBER, idempotencyKey.length);
+        openKeys.writeRawBytes(idempotencyKey);
+        lastPosition = position;
+        if (++openEntryCount == PAGE_ENTRY_COUNT) {
             closePage();
         }
     }
@@ -41,7 +49,9 @@ public final class PositionIndex implements WriteBackTable {
                         .map(page -> Protos.parse(PositionIndexPage.parser(), page))
                         .toList();
         List<IndexEntry> entries = new ArrayList<>();
-        for (PositionIndexPage page : closedPages.isEmpty() ? List.of(openPage.toMessage()) : closedPages) {
+        for (PositionIndexPage page : closedPages.isEmpty()
+                ? List.of(Protos.parse(PositionIndexPage.parser(), encodeOpenPage()))
+                : closedPages) {
             for (int index = 0; index < page.getPositionsCount() && entries.size() < limit; index++) {
                 long position = page.getPositions(index);
                 if (position > afterPosition && position <= endPosition) {
@@ -53,10 +63,20 @@ public final class PositionIndex implements WriteBackTable {
     }
 
     private void closePage() {
-        if (openPage.getEntryCount() > 0) {
-            pages.put(openPage.getLastPosition(), openPage.encodeRow(writer));
-            openPage.clear();
+        if (openEntryCount > 0) {
+            pages.put(lastPosition, encodeOpenPage());
+            openPositions.clear();
+            openKeys.clear();
+            openEntryCount = 0;
         }
+    }
+
+    private byte[] encodeOpenPage() {
+        writer.clear();
+        writer.beginNestedField(PositionIndexPage.POSITIONS_FIELD_NUMBER, openPositions.getLength());
+        writer.writeRawBytes(openPositions);
+        writer.writeRawBytes(openKeys);
+        return writer.toByteArray();
     }
 
     @Override

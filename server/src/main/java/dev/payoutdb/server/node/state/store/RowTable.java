@@ -58,19 +58,35 @@ public final class RowTable<M, I> implements WriteBackTable {
         /** Has null for a key that the store lacks. */
         private final Map<String, @Nullable M> rows = new HashMap<>();
 
-        /** Reads a row on any one thread, before {@link #runWith}. It returns null if there is none, or it was read before. */
+        /** Reads rows on any one thread, before {@link #runWith}. It returns those that exist, and were not read before. */
         @CanIgnoreReturnValue
-        public @Nullable M readRow(String key) {
-            if (rows.containsKey(key)) {
-                return null;
+        public List<M> readRows(List<String> keys) {
+            List<M> newRows = new ArrayList<>();
+            List<String> newKeys = new ArrayList<>(keys.size());
+            for (String key : keys) {
+                int rowCount = rows.size();
+                rows.putIfAbsent(key, null);
+                if (rows.size() > rowCount) {
+                    newKeys.add(key);
+                }
             }
+            Lists.partition(newKeys, LOOKUP_GROUP_SIZE).forEach(group -> readGroup(group, newRows));
+            return newRows;
+        }
+
+        private void readGroup(List<String> keys, List<M> newRows) {
             try {
-                M row = thawRow(decodeRow(store.get(encodeKey(key))));
-                rows.put(key, row);
-                return row;
+                List<byte @Nullable []> values = store.getAll(Lists.transform(keys, RowTable.this::encodeKey));
+                for (int index = 0; index < keys.size(); index++) {
+                    M row = thawRow(decodeRow(values.get(index)));
+                    if (row != null) {
+                        rows.put(keys.get(index), row);
+                        newRows.add(row);
+                    }
+                }
             } catch (DamagedStoreException _) {
-                // The event loop meets the damage if it needs that row.
-                return null;
+                // The event loop meets the damage if it needs one of these rows.
+                keys.forEach(rows::remove);
             }
         }
 

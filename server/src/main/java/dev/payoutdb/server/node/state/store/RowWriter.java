@@ -1,6 +1,8 @@
 package dev.payoutdb.server.node.state.store;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.util.Arrays;
 
@@ -38,8 +40,7 @@ public final class RowWriter {
 
     public void writeVarint(int fieldNumber, long value) {
         if (value != 0) {
-            writeRawVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_VARINT);
-            writeRawVarint(value);
+            writeTaggedVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_VARINT, value);
         }
     }
 
@@ -61,27 +62,81 @@ public final class RowWriter {
 
     /** Begins a nested message or a packed list of {@code byteCount} bytes. */
     public void beginNestedField(int fieldNumber, int byteCount) {
-        writeRawVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        writeRawVarint(byteCount);
+        writeTaggedVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED, byteCount);
+    }
+
+    /** Begins a nested message of unknown length, and returns the argument for {@link #endMessage}. */
+    int beginMessage(int fieldNumber) {
+        beginNestedField(fieldNumber, 0);
+        return length;
+    }
+
+    void endMessage(int startIndex) {
+        int byteCount = length - startIndex;
+        int extraBytes = CodedOutputStream.computeUInt32SizeNoTag(byteCount) - 1;
+        if (extraBytes > 0) {
+            reserve(extraBytes);
+            System.arraycopy(buffer, startIndex, buffer, startIndex + extraBytes, byteCount);
+            length += extraBytes;
+        }
+        putVarint(buffer, startIndex - 1, byteCount);
+    }
+
+    /** It allocates nothing for text in ASCII, and is meant for a few characters. */
+    public void writeString(int fieldNumber, String value) {
+        if (value.isEmpty()) {
+            return;
+        }
+        int fieldStart = length;
+        beginNestedField(fieldNumber, value.length());
+        reserve(value.length());
+        int allBits = 0;
+        for (int index = 0; index < value.length(); index++) {
+            allBits |= value.charAt(index);
+            buffer[length + index] = (byte) value.charAt(index);
+        }
+        length += value.length();
+        if (allBits > Byte.MAX_VALUE) {
+            length = fieldStart;
+            writeBytes(fieldNumber, StateLayout.encodeString(value));
+        }
+    }
+
+    private void writeTaggedVarint(int tag, long value) {
+        reserve(2 * MAX_VARINT_BYTES);
+        length = putVarint(buffer, putVarint(buffer, length, tag), value);
     }
 
     /** Appends fields that are serialized already. */
     public void writeRawBytes(byte[] bytes) {
-        reserve(bytes.length);
-        System.arraycopy(bytes, 0, buffer, length, bytes.length);
-        length += bytes.length;
+        writeRawBytes(bytes, bytes.length);
+    }
+
+    void writeRawBytes(RowWriter other) {
+        writeRawBytes(other.buffer, other.length);
+    }
+
+    private void writeRawBytes(byte[] bytes, int byteCount) {
+        reserve(byteCount);
+        System.arraycopy(bytes, 0, buffer, length, byteCount);
+        length += byteCount;
     }
 
     void writeRawVarint(long value) {
         reserve(MAX_VARINT_BYTES);
-        byte[] bytes = buffer;
-        int index = length;
+        length = putVarint(buffer, length, value);
+    }
+
+    /** Returns the index after the value. */
+    @CanIgnoreReturnValue
+    private static int putVarint(byte[] bytes, int startIndex, long value) {
+        int index = startIndex;
         long rest = value;
         for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
             bytes[index++] = (byte) (rest | 0x80);
         }
         bytes[index] = (byte) rest;
-        length = index + 1;
+        return index + 1;
     }
 
     private void reserve(int byteCount) {
@@ -103,7 +158,7 @@ public final class RowWriter {
         length = 0;
     }
 
-    private byte[] toByteArray() {
+    byte[] toByteArray() {
         return Arrays.copyOf(buffer, length);
     }
 }

@@ -3,14 +3,12 @@ package dev.payoutdb.server.node.state.store;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Total;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -139,28 +137,15 @@ public final class TotalSet {
         List<Group> groups = listGroups();
         for (int index = 0; index < groups.size(); index++) {
             Group group = groups.get(index);
-            byte[] currency = group.currency.getBytes(StandardCharsets.UTF_8);
-            writer.beginNestedField(
-                    fieldNumber,
-                    (currency.length == 0
-                                    ? 0
-                                    : CodedOutputStream.computeByteArraySize(Total.CURRENCY_FIELD_NUMBER, currency))
-                            + computeFieldSize(Total.STATE_FIELD_NUMBER, group.state.getNumber())
-                            + computeFieldSize(Total.GAP_STATUS_FIELD_NUMBER, group.gapStatus.getNumber())
-                            + computeFieldSize(Total.COUNT_FIELD_NUMBER, group.count)
-                            + computeFieldSize(Total.AMOUNT_LOW_FIELD_NUMBER, group.amountLow)
-                            + computeFieldSize(Total.AMOUNT_HIGH_FIELD_NUMBER, group.amountHigh));
-            writer.writeBytes(Total.CURRENCY_FIELD_NUMBER, currency);
+            int start = writer.beginMessage(fieldNumber);
+            writer.writeString(Total.CURRENCY_FIELD_NUMBER, group.currency);
             writer.writeVarint(Total.STATE_FIELD_NUMBER, group.state.getNumber());
             writer.writeVarint(Total.GAP_STATUS_FIELD_NUMBER, group.gapStatus.getNumber());
             writer.writeVarint(Total.COUNT_FIELD_NUMBER, group.count);
             writer.writeVarint(Total.AMOUNT_LOW_FIELD_NUMBER, group.amountLow);
             writer.writeVarint(Total.AMOUNT_HIGH_FIELD_NUMBER, group.amountHigh);
+            writer.endMessage(start);
         }
-    }
-
-    private static int computeFieldSize(int fieldNumber, long value) {
-        return value == 0 ? 0 : CodedOutputStream.computeUInt64Size(fieldNumber, value);
     }
 
     /** Adds the group of one length-delimited {@link Total}, without building the message. */
@@ -170,7 +155,7 @@ public final class TotalSet {
         int outerLimit = input.pushLimit(input.readUInt32());
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (WireFormat.getTagFieldNumber(tag)) {
-                case Total.CURRENCY_FIELD_NUMBER -> group.currency = input.readString();
+                case Total.CURRENCY_FIELD_NUMBER -> group.currency = CurrencyCodes.readCode(input);
                 case Total.STATE_FIELD_NUMBER -> group.state = PayoutState.forNumber(input.readEnum());
                 case Total.GAP_STATUS_FIELD_NUMBER -> group.gapStatus = GapStatus.forNumber(input.readEnum());
                 case Total.COUNT_FIELD_NUMBER -> group.count = input.readUInt64();

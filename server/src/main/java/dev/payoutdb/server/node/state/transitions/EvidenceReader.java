@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.payoutdb.core.proto.PayoutEvidence;
+import dev.payoutdb.server.node.state.store.CurrencyCodes;
 import java.io.IOException;
 
 /**
- * Parses consecutive payouts' evidence. Neighbors mostly have the same currency, pay run and credential, and share those strings,
+ * Parses consecutive payouts' evidence. Neighbors mostly have the same pay run and credential, and share those strings,
  * which spares each its allocation, its hash code and its comparisons.
  */
 final class EvidenceReader {
@@ -26,7 +27,6 @@ final class EvidenceReader {
     }
 
     private final PayoutEvidence.Builder evidence = PayoutEvidence.newBuilder();
-    private final RepeatedString currency = new RepeatedString();
     private final RepeatedString payRunId = new RepeatedString();
     private final RepeatedString submittedBy = new RepeatedString();
 
@@ -38,7 +38,7 @@ final class EvidenceReader {
                 case PayoutEvidence.IDEMPOTENCY_KEY_FIELD_NUMBER -> evidence.setIdempotencyKey(input.readString());
                 case PayoutEvidence.ACCOUNT_ID_FIELD_NUMBER -> evidence.setAccountId(input.readString());
                 case PayoutEvidence.AMOUNT_MINOR_FIELD_NUMBER -> evidence.setAmountMinor(input.readUInt64());
-                case PayoutEvidence.CURRENCY_FIELD_NUMBER -> evidence.setCurrency(currency.readValue(input));
+                case PayoutEvidence.CURRENCY_FIELD_NUMBER -> evidence.setCurrency(CurrencyCodes.readCode(input));
                 case PayoutEvidence.REQUEST_HASH_FIELD_NUMBER -> evidence.setRequestHash(input.readBytes());
                 case PayoutEvidence.PAY_RUN_ID_FIELD_NUMBER -> evidence.setPayRunId(payRunId.readValue(input));
                 case PayoutEvidence.PAYMENT_HASH_FIELD_NUMBER -> evidence.setPaymentHash(input.readBytes());

@@ -110,7 +110,7 @@ class RowTableTest {
                     case 5, 6, 7, 8 -> table.pack(key);
                     case 9, 10, 11 -> {
                         prefetchedRows.put(key, table.createPrefetch());
-                        prefetchedRows.get(key).readRow(key);
+                        prefetchedRows.get(key).readRows(List.of(key, key));
                     }
                     case 12 -> {
                         store.write(unwritten);
