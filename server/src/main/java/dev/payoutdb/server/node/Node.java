@@ -172,6 +172,11 @@ public final class Node implements ReadHost, FailureDetector.Host {
         snapshotServer.closeAllSessions();
     }
 
+    /** As {@link FailureDetector#warmUpWitness}. */
+    public void warmUpWitness() {
+        detector.warmUpWitness();
+    }
+
     /** Returns the applied state, for inspection on the node's event loop. */
     public ShardState getState() {
         return context.getState();

@@ -56,6 +56,24 @@ class CatchUpTest extends Scenario {
     }
 
     @SeededTest
+    void startsTheCopyAtTheFirstReportOfAnExitAndKeepsItsRead(long seed) {
+        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        List<String> keys = writeGap();
+        cluster.runFor(2_000);
+        List<Packet> requests = recordPackets(matchFrom(standby, MessageCase.CHUNK_READ)
+                .and(packet -> packet.envelope().getChunkRead().getReleasedPageCount() == 0));
+        network.slowPackets(matchTo(standby, MessageCase.CHUNK_PAGE), 150, 0);
+        firstPrimary.crash();
+
+        runUntil("the copy starts", () -> !requests.isEmpty());
+
+        assertThat(standby.getNode().isFollower()).isTrue();
+        awaitPromotionAfter(() -> {});
+        assertThat(requests).hasSize(1);
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
     void readsTheUncommittedTailOfAFarWitnessBeforeTheSeal(long seed) {
         start(seed);
         List<String> keys = new ArrayList<>(writeGap());

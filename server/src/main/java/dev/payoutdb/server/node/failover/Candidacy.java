@@ -59,6 +59,7 @@ public final class Candidacy {
      * @param lostWitnesses see {@link PromotionPlan}
      * @param earlierAnswers the answers to the check of a forced request
      * @param grantTimeout shared by this node's candidacies
+     * @param catchUp the copy that began before the candidacy, if any
      */
     public record Inputs(
             ShardRecord shardRecord,
@@ -69,7 +70,8 @@ public final class Candidacy {
             Map<String, WitnessStatus> survey,
             List<String> lostWitnesses,
             EarlierAnswers earlierAnswers,
-            GrantTimeout grantTimeout) {}
+            GrantTimeout grantTimeout,
+            CatchUp catchUp) {}
 
     /** The answers to queries that were sent at least {@code waitedMs} before the candidacy. Late ones are still added. */
     public record EarlierAnswers(Map<String, WitnessStatus> statuses, Map<String, LogSummary> nodeLogs, long waitedMs) {
@@ -105,7 +107,8 @@ public final class Candidacy {
         grant = inputs.shardRecord().getGrant();
         recovery = new Recovery(grant.getEpoch(), context.getLog(), context.getState(), context::getMonotonicMs);
         epochStart = inputs.epochStart().toBuilder();
-        gapCopy = new GapCopy(context, scope, inputs.shardRecord().getForcedEpoch(), this::recordProgress);
+        gapCopy = inputs.catchUp().transferCopy(scope, inputs.shardRecord().getForcedEpoch());
+        gapCopy.setProgressListener(this::recordProgress);
     }
 
     public void start() {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.failover;
 
+import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
@@ -7,12 +8,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the witnesses' committed records while the standby waits out the failure timeout, once for each suspicion. A
- * candidacy continues from wherever it has reached.
+ * Applies the witnesses' committed records while the standby awaits the failure timeout or a second report of the primary's
+ * exit, once for each suspicion. A candidacy continues from wherever it has reached.
  */
-final class CatchUp {
+public final class CatchUp {
+    private static final long SAMPLE_POSITION_COUNT = 10_000;
+    private static final long SAMPLE_TIMEOUT_MS = 1_000;
+
     private final ShardContext context;
     private @Nullable Scope scope;
+    private @Nullable GapCopy copy;
 
     CatchUp(ShardContext context) {
         this.context = context;
@@ -22,9 +27,36 @@ final class CatchUp {
     void start(Map<String, WitnessStatus> survey, long forcedEpoch) {
         if (scope == null) {
             scope = context.createScope();
-            new GapCopy(context, scope, forcedEpoch, () -> {})
-                    .catchUp(CopyPlan.createCatchUp(context, survey, forcedEpoch));
+            copy = new GapCopy(context, scope, forcedEpoch);
+            copy.catchUp(CopyPlan.createCatchUp(context, survey, forcedEpoch));
         }
+    }
+
+    /** Ends the suspicion, and returns the copy for a candidacy. A running read goes on, because a new one would wait behind its pages. */
+    GapCopy transferCopy(Scope candidacyScope, long forcedEpoch) {
+        GapCopy transferred = copy;
+        if (scope != null && transferred != null && transferred.isReading(forcedEpoch)) {
+            candidacyScope.onClose(scope::close);
+            scope = null;
+        } else {
+            transferred = new GapCopy(context, candidacyScope, forcedEpoch);
+        }
+        stop();
+        return transferred;
+    }
+
+    /** Reads and discards a page of each witness in this site. It must not run beside a copy, whose read it would replace. */
+    void readSamplePages(Scope requestScope, String witnessGroup) {
+        long endPosition = context.getLog().getCommittedPosition();
+        ChunkRead.Builder read = ChunkRead.newBuilder()
+                .setAfterPosition(Math.max(0, endPosition - SAMPLE_POSITION_COUNT))
+                .setEndPosition(endPosition)
+                .setContent(ChunkRead.Content.RECORDS)
+                .setSkipUnavailable(true);
+        context.getWitnesses(witnessGroup).stream()
+                .filter(context::isInOwnSite)
+                .forEach(witness -> requestScope.request(
+                        witness, context.createMessage().setChunkRead(read), SAMPLE_TIMEOUT_MS, _ -> {}, () -> {}));
     }
 
     /** Ends the suspicion. What was copied stays in the log, after the replay point. */
@@ -34,5 +66,6 @@ final class CatchUp {
             scope.close();
             scope = null;
         }
+        copy = null;
     }
 }

@@ -244,6 +244,14 @@ public final class FailureDetector {
         return context.getMonotonicMs() - preparedAtMs <= PREPARATION_LIFETIME_MS;
     }
 
+    /** Has the nearest witness run the code of a gap's copy, unless a real copy may be running. */
+    public void warmUpWitness() {
+        if (host.isFollower() && !isPrimarySuspected() && requestedPlan == null) {
+            catchUp.stop();
+            catchUp.readSamplePages(scope, survey.getRecord().getWitnessGroup());
+        }
+    }
+
     /** Starts no further candidacy, because the process is about to stop. */
     public void disableCandidacies() {
         preconditions.markStopping();
@@ -333,7 +341,6 @@ public final class FailureDetector {
                 && (plan.isForced() || !mayWitnessesLackCommits(statuses))
                 && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
-            catchUp.stop();
             challengedEpoch = survey.getHighestPromise().getEpoch();
             host.startElection(createInputs(plan, statuses));
         }
@@ -432,7 +439,9 @@ public final class FailureDetector {
                 + diskProbe.measureStallMs(silenceMs);
         long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
         Predicate<WitnessStatus> reportsDeath = status -> reportsExit(status, holder, rankDelayMs)
-                || status.getSilenceMs() >= timeoutMs + (status.getHeartbeatSeen() ? 0 : coldDelayMs);
+                || status.getSilenceMs()
+                        >= timeoutMs
+                                + (status.getHeartbeatSeen() ? 0 : coldDelayMs);
         // A witness that a new candidate has yet to seal still reports the silence of that candidate's predecessor.
         boolean isHolderHeard = statuses.stream()
                 .anyMatch(status ->
@@ -443,7 +452,7 @@ public final class FailureDetector {
                 .count();
         if (deadCount < 2) {
             survey.pollAtSilence(timeoutMs);
-            catchUpIfLikelyDead(silenceMs, holder);
+            catchUpIfLikelyDead(silenceMs, holder, statuses);
             return null;
         }
         return PromotionPlan.createAutomatic(
@@ -460,8 +469,10 @@ public final class FailureDetector {
                 .orElse(0L);
     }
 
-    private void catchUpIfLikelyDead(long silenceMs, EpochGrant holder) {
-        if (getRank(holder.getNode()) == 0 && silenceMs >= FailureTimeouts.getSuspicionMs(context.getTopology())) {
+    private void catchUpIfLikelyDead(long silenceMs, EpochGrant holder, List<WitnessStatus> statuses) {
+        boolean isLikelyDead = silenceMs >= FailureTimeouts.getSuspicionMs(context.getTopology())
+                || statuses.stream().anyMatch(status -> reportsExit(status, holder, 0));
+        if (getRank(holder.getNode()) == 0 && isLikelyDead) {
             catchUp.start(survey.getStatusesByWitness(), survey.getForcedEpoch());
         }
     }
@@ -553,6 +564,7 @@ public final class FailureDetector {
                 plan.isForced() && plan.trigger() == PromotionTrigger.OPERATOR_REQUEST
                         ? precheckAnswers
                         : Candidacy.EarlierAnswers.NONE,
-                grantTimeout);
+                grantTimeout,
+                catchUp);
     }
 }

@@ -32,7 +32,6 @@ final class GapCopy {
     private final ShardContext context;
     private final Scope scope;
     private final long forcedEpoch;
-    private final Runnable onProgress;
     private final ShardLog log;
     private final List<CopyPlan.Source> unreadSources = new ArrayList<>();
 
@@ -41,6 +40,7 @@ final class GapCopy {
 
     private CopyPlan plan = CopyPlan.EMPTY;
     private @Nullable SourceRead read;
+    private Runnable onProgress = () -> {};
     private Runnable onCopied = () -> {};
     private Consumer<String> onFailed = _ -> {};
 
@@ -50,13 +50,21 @@ final class GapCopy {
     private int pendingSyncCount;
     private boolean isSealed;
 
-    GapCopy(ShardContext context, Scope scope, long forcedEpoch, Runnable onProgress) {
+    GapCopy(ShardContext context, Scope scope, long forcedEpoch) {
         this.forcedEpoch = forcedEpoch;
-        this.onProgress = onProgress;
         this.context = context;
         this.scope = scope;
         log = context.getLog();
         scope.onClose(this::cancelRead);
+    }
+
+    void setProgressListener(Runnable listener) {
+        onProgress = listener;
+    }
+
+    /** Returns whether a read is delivering pages, which a candidacy with {@code candidacyForcedEpoch} can use. */
+    boolean isReading(long candidacyForcedEpoch) {
+        return read != null && read.getSilenceMs() < CATCH_UP_SILENCE_MS && forcedEpoch == candidacyForcedEpoch;
     }
 
     /**
@@ -67,8 +75,10 @@ final class GapCopy {
         setPlan(catchUpPlan);
         if (continuesCommittedLog()) {
             copiedPosition = findCommonPosition();
-            syncReplayPoint();
-            readNextSource();
+            if (read == null) {
+                syncReplayPoint();
+                readNextSource();
+            }
         }
     }
 
@@ -90,9 +100,11 @@ final class GapCopy {
         }
     }
 
-    /** Returns the position up to which this node has the log, or is reading it. */
+    /** Returns the position up to which this node has the log, or is reading it in its own site. A farther read may end after the seal. */
     long getRequestedPosition() {
-        return read == null ? Math.max(copiedPosition, log.getCommittedPosition()) : read.endPosition;
+        return read == null || !context.isInOwnSite(read.source)
+                ? Math.max(copiedPosition, log.getCommittedPosition())
+                : read.endPosition;
     }
 
     /** Keeps the {@code chunks} of a reply to the seal, until the copy reaches them. */
@@ -238,9 +250,13 @@ final class GapCopy {
             ChunkFetcher.stream(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
         }
 
+        long getSilenceMs() {
+            return awaitedSyncCount > 0 ? 0 : context.getMonotonicMs() - lastActivityAtMs;
+        }
+
         /** The nearest witness may be the last to answer the seal, because it is busy with this read. */
         void abandonIfSilent() {
-            long silenceMs = awaitedSyncCount > 0 ? 0 : context.getMonotonicMs() - lastActivityAtMs;
+            long silenceMs = getSilenceMs();
             if (silenceMs >= CATCH_UP_SILENCE_MS) {
                 finish(false);
             } else {
