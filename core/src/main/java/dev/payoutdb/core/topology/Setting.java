@@ -8,6 +8,8 @@ public enum Setting {
     HEARTBEAT_INTERVAL_MS(100, 1, 500),
     /** The extra silence that each further rank of follower waits for. */
     CANDIDATE_BACKOFF_MS(1_000, 0, 3_600_000),
+    /** The rate by which a follower estimates how long its gap would take to recover. See journal/repeated-failovers.md. */
+    RECOVERY_POSITIONS_PER_SECOND(200_000, 1, 100_000_000),
     /** A commit that takes longer is slow at any site. It must exceed each region's round trip to its second-nearest witness. */
     SLOW_COMMIT_MS(200, 1, 3_600_000),
     /** How long a primary must be slow before a follower takes its role. A failure timeout above its default multiplies it. */

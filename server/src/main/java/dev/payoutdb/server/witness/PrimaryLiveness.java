@@ -145,6 +145,7 @@ final class PrimaryLiveness {
         WitnessStatus.Builder status = WitnessStatus.newBuilder()
                 .setSilenceMs(getSilenceMs())
                 .setHeartbeatSeen(heartbeatSeen)
+                .setHolderSending(heartbeatSeen && getNowMs() - lastMessageAtMs < getTimeoutMs())
                 .setFalseFailoverCount((int) failoversByOldEpoch.values().stream()
                         .filter(failover -> failover.provedFalse() && isRecent(failover))
                         .count());

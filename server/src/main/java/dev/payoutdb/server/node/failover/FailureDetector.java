@@ -49,6 +49,7 @@ public final class FailureDetector {
     private static final long NOTICE_LIFETIME_MS = 500;
 
     private static final int MAX_DAMPING_FACTOR = 4;
+    private static final long MAX_RECOVERY_ESTIMATE_MS = 10_000;
     private static final long WARNING_INTERVAL_MS = 10_000;
     /** A follower of a working primary can be ahead of the survey's last answers. */
     private static final long WARNING_DELAY_MS = 1_000;
@@ -438,10 +439,12 @@ public final class FailureDetector {
                 + rankDelayMs
                 + diskProbe.measureStallMs(silenceMs);
         long coldDelayMs = isNewCluster ? NEW_CLUSTER_DELAY_MS : COLD_START_DELAY_MS;
+        long recoveryMs = estimateRecoveryMs(statuses);
         Predicate<WitnessStatus> reportsDeath = status -> reportsExit(status, holder, rankDelayMs)
                 || status.getSilenceMs()
                         >= timeoutMs
-                                + (status.getHeartbeatSeen() ? 0 : coldDelayMs);
+                                + (status.getHeartbeatSeen() ? 0 : coldDelayMs)
+                                + (status.getHolderSending() ? recoveryMs : 0);
         // A witness that a new candidate has yet to seal still reports the silence of that candidate's predecessor.
         boolean isHolderHeard = statuses.stream()
                 .anyMatch(status ->
@@ -457,6 +460,17 @@ public final class FailureDetector {
         }
         return PromotionPlan.createAutomatic(
                 isNewCluster ? PromotionCause.NEW_CLUSTER : PromotionCause.AUTOMATIC_FAILOVER);
+    }
+
+    /** A primary that still sends may be back before this node has applied its gap, and the standby's catch-up uses the wait. */
+    private long estimateRecoveryMs(List<WitnessStatus> statuses) {
+        long positionCount =
+                SealQuorum.selectEvidence(statuses, survey.getForcedEpoch()).getEndPosition()
+                        - context.getState().getApplied().getPosition();
+        return Math.clamp(
+                positionCount * 1_000 / context.getSetting(Setting.RECOVERY_POSITIONS_PER_SECOND),
+                0,
+                MAX_RECOVERY_ESTIMATE_MS);
     }
 
     /** Returns the silence that two witnesses report at least. */
