@@ -96,8 +96,13 @@ final class Trial {
         nextArrival.cancel();
     }
 
-    void submitPayout(Site site, PayoutRequest payout) {
+    /** Starts the clock of {@code payout}, which is about to be submitted. */
+    void recordRequest(PayoutRequest payout) {
         requestedAtNanos.put(payout.getIdempotencyKey(), scheduler.getNowNanos());
+    }
+
+    void submitPayout(Site site, PayoutRequest payout) {
+        recordRequest(payout);
         clients.createSession(site).writePayouts(List.of(payout), results -> {
             if (Results.findValue(results.getFirst()).isPresent()) {
                 recordLatency(acknowledgementMs, payout);
