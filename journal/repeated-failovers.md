@@ -6,7 +6,7 @@ In a region's loss with 40 shards and gaps of 500,000, 12 shards failed over aga
 Each shard had one follower left, which was still catching up. So a stall of 1.5 to 2.7 s became a recovery of 2 to 9 s, on a machine that was as busy.
 
 - **Wrong guess: full collections.** Of 13 heartbeats that took over 1.4 s, one had a full collection, and one more had young ones of 0.56 s in all.
-- In the three cases that were read in detail, the candidacy began 1.48, 1.66 and 2.66 s after the last completed heartbeat. A silent primary is replaced after 1.27 s, so these were still sending.
+- In the three cases that were read in detail, the candidacy began 1.48, 1.66 and 2.66 s after the last completed heartbeat. A silent primary is replaced after 1.27 s, so these were probably still sending. The witnesses log no message times.
 
 ## Options
 
