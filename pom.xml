@@ -229,11 +229,6 @@
       </dependency>
       <dependency>
         <groupId>dev.payoutdb</groupId>
-        <artifactId>payoutdb-simulation</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.payoutdb</groupId>
         <artifactId>payoutdb-testbed</artifactId>
         <version>${project.version}</version>
       </dependency>

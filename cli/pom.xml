@@ -20,12 +20,6 @@
       <groupId>dev.payoutdb</groupId>
       <artifactId>payoutdb-testbed</artifactId>
     </dependency>
-    <!-- A node's warm-up loads it as a service. -->
-    <dependency>
-      <groupId>dev.payoutdb</groupId>
-      <artifactId>payoutdb-simulation</artifactId>
-      <scope>runtime</scope>
-    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

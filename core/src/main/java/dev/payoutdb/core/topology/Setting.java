@@ -79,8 +79,6 @@ public enum Setting {
     ROUTER_WARM_UP_REQUESTS(50_000, 0, 1_000_000),
     /** How long a starting router waits for its warm-up before it listens. */
     ROUTER_WARM_UP_WAIT_MS(4_000, 0, 60_000),
-    /** The simulated failovers with which a standby gets a primary's code compiled. 0 saves that CPU time. See journal/standby-warm-up.md. */
-    STANDBY_WARM_UP_FAILOVERS(2, 0, 100),
     /** The largest new payout in US dollars. Another currency's limit is this times its exchange rate's power of ten. */
     MAX_AMOUNT_USD(100_000_000, 1, 1L << 53),
     /** Equal wages to one destination collide within this time, unless both runs state their period. See journal/pay-files.md. */

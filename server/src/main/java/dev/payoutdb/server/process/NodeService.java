@@ -1,16 +1,25 @@
 package dev.payoutdb.server.process;
 
 import dev.payoutdb.core.runtime.Environment;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.Node;
 import dev.payoutdb.server.node.state.StateStores;
+import dev.payoutdb.server.node.state.apply.ApplyWarmUp;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Node} on its journal and its state. */
 final class NodeService implements Service {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeService.class);
+
+    /** Leaves the CPU to a starting node's own work, and to that of other processes on its machine. */
+    private static final long WARM_UP_DELAY_MS = 8_000;
+
     private final LoopRuntime runtime;
     private final OpenNode opened;
 
@@ -22,8 +31,19 @@ final class NodeService implements Service {
         runtime.start(opened.node()::start);
         runtime.run(() -> {
             ClassPreloader.scheduleLoading(runtime.getEnvironment().loop(), opened.node());
-            new NodeWarmUp(runtime.getEnvironment(), opened.node()).start();
+            scheduleWarmUp(runtime.getEnvironment(), opened.node());
         });
+    }
+
+    private static void scheduleWarmUp(Environment environment, Node node) {
+        if (RouterWarmUp.hasOptimizingCompiler()) {
+            ApplyWarmUp warmUp = new ApplyWarmUp(
+                    environment,
+                    environment.getSetting(Setting.STANDBY_WARM_UP_PAYOUTS),
+                    node::isIdleStandby,
+                    count -> LOG.info("Warmed up with payout_count={} in memory", count));
+            environment.loop().schedule(WARM_UP_DELAY_MS, warmUp::startRound);
+        }
     }
 
     private static OpenNode openNode(DataDirectory directory, Environment environment) {

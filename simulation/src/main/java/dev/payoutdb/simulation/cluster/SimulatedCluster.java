@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -244,9 +243,6 @@ public final class SimulatedCluster {
         long deadlineNanos = scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
         long eventLimit = Math.min(MAX_EVENT_COUNT, scheduler.getEventCount() + (durationMs + 1) * MAX_EVENTS_PER_MS);
         while (scheduler.runNextEvent(deadlineNanos)) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw new CancellationException("The simulation's thread was interrupted");
-            }
             if (scheduler.getEventCount() > eventLimit) {
                 throw new Violation("event-storm", "Reached eventCount=" + scheduler.getEventCount());
             }

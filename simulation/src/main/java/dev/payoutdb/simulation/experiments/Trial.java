@@ -96,13 +96,8 @@ final class Trial {
         nextArrival.cancel();
     }
 
-    /** Starts the clock of {@code payout}, which is about to be submitted. */
-    void recordRequest(PayoutRequest payout) {
-        requestedAtNanos.put(payout.getIdempotencyKey(), scheduler.getNowNanos());
-    }
-
     void submitPayout(Site site, PayoutRequest payout) {
-        recordRequest(payout);
+        requestedAtNanos.put(payout.getIdempotencyKey(), scheduler.getNowNanos());
         clients.createSession(site).writePayouts(List.of(payout), results -> {
             if (Results.findValue(results.getFirst()).isPresent()) {
                 recordLatency(acknowledgementMs, payout);

@@ -28,11 +28,7 @@ public final class LogCapture {
         public FilterReply decide(
                 Marker marker, Logger logger, Level level, String format, Object[] arguments, Throwable error) {
             Trace trace = THREAD_TRACE.get();
-            if (trace == null) {
-                // A node's warm-up shares its process with real threads.
-                return FilterReply.NEUTRAL;
-            }
-            if (format != null && trace.isEnabled(Trace.Level.EVENTS)) {
+            if (trace != null && format != null && trace.isEnabled(Trace.Level.EVENTS)) {
                 String line = MessageFormatter.basicArrayFormat(format, arguments);
                 trace.write(Trace.Level.EVENTS, trace.getCurrentProcess(), level, line, error == null ? "" : error);
             }
