@@ -9,9 +9,13 @@ record MappedRows(RowFile file, MemorySegment mapping, long byteCount) {
     static final int ROW_START = RowFile.CHECKSUM_BYTES;
     static final int DIGIT_BYTES = Long.BYTES - 1;
 
+    /** The number of rows whose cache misses are overlapped. */
+    static final int TOUCHED_ROW_COUNT = 32;
+
     private static final int KEY_START = ROW_START + RowEncoding.HEADER_BYTES;
     private static final ValueLayout.OfChar KEY_LENGTH =
             ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong KEY_WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final ValueLayout.OfInt VALUE_LENGTH =
             ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
@@ -53,7 +57,10 @@ record MappedRows(RowFile file, MemorySegment mapping, long byteCount) {
     long readDigit(long offset, int depth) {
         int remainingBytes = readKeyLength(offset) - depth;
         long digit = Math.min(remainingBytes, Long.BYTES);
-        for (int index = 0; index < Math.min(remainingBytes, DIGIT_BYTES); index++) {
+        if (remainingBytes >= Long.BYTES) {
+            return (mapping.get(KEY_WORD, offset + KEY_START + depth) & ~0xffL | digit) ^ Long.MIN_VALUE;
+        }
+        for (int index = 0; index < remainingBytes; index++) {
             digit |= Byte.toUnsignedLong(mapping.get(ValueLayout.JAVA_BYTE, offset + KEY_START + depth + index))
                     << (Byte.SIZE * (DIGIT_BYTES - index));
         }

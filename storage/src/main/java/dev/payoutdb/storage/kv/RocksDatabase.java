@@ -7,6 +7,7 @@ import dev.payoutdb.storage.kv.KeyValueStore.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -38,6 +39,9 @@ final class RocksDatabase implements RowCatalog {
 
     private static final int LAZY_BATCH_RESERVED_BYTES = 64 << 20;
     private static final int CONVERSION_PAGE_BYTES = 8 << 20;
+
+    /** A shard at its peak rate fills a tail every 1.5 s, and a gap every 0.2 s. */
+    private static final Duration SEAL_DELAY = Duration.ofMillis(700);
 
     private final Path directory;
     private final RocksDB handle;
@@ -104,8 +108,9 @@ final class RocksDatabase implements RowCatalog {
                     this,
                     manifest == null ? null : Protos.parse(RowManifest.parser(), manifest),
                     layout == null ? new RowLayout("", "", "", RowLayout.DEFAULT_TAIL_BYTES) : layout,
-                    new RowFiles.Executors(sealer, merger, closer));
+                    new RowFiles.Executors(sealer, merger, closer, SEAL_DELAY));
             rowFiles = opened;
+            opened.preloadFilters();
             opened.startCompactions();
             for (int prefix = 0; prefix < Byte.MAX_VALUE; prefix++) {
                 if (opened.getLayout().includes(prefix)) {

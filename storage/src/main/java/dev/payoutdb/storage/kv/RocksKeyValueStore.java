@@ -69,6 +69,9 @@ public final class RocksKeyValueStore implements KeyValueStore {
     private RocksKeyValueStore(Path directory, @Nullable RowLayout layout, boolean isTuned) {
         this.directory = directory;
         options = new RocksOptions(isTuned);
+        if (layout != null) {
+            options.enableZstandard();
+        }
         this.layout = layout;
         directories = new RocksDirectories(directory);
     }
@@ -299,6 +302,8 @@ public final class RocksKeyValueStore implements KeyValueStore {
                     .peekFiles()
                     .listFiles()
                     .forEach((file, stored) -> verifyRowFile(verified, rowFiles, file, stored, onVerified));
+            // A follower rarely reads its filters, so the kernel may have evicted them.
+            rowFiles.preloadFilters();
         }
     }
 

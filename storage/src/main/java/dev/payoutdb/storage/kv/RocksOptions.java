@@ -1,9 +1,11 @@
 package dev.payoutdb.storage.kv;
 
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -28,6 +30,7 @@ final class RocksOptions implements AutoCloseable {
     private final BloomFilter bloomFilter = new BloomFilter(10);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final SstPartitionerFixedPrefixFactory tablePartitioner = new SstPartitionerFixedPrefixFactory(1);
+    private final CompressionOptions compressionOptions = new CompressionOptions();
     private final Options databaseOptions = new Options();
 
     RocksOptions() {
@@ -86,6 +89,13 @@ final class RocksOptions implements AutoCloseable {
                 .setKeepLogFileNum(2);
     }
 
+    /** Beside row files, most bytes are lists of idempotency keys. LZ4 cannot compress UUIDs, and Zstandard halves them. */
+    void enableZstandard() {
+        databaseOptions
+                .setCompressionPerLevel(List.of(CompressionType.NO_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
+                .setCompressionOptions(compressionOptions.setLevel(1));
+    }
+
     Options getDatabaseOptions() {
         return databaseOptions;
     }
@@ -97,6 +107,7 @@ final class RocksOptions implements AutoCloseable {
     @Override
     public void close() {
         databaseOptions.close();
+        compressionOptions.close();
         writeOptions.close();
         tablePartitioner.close();
         bloomFilter.close();

@@ -25,10 +25,17 @@ final class RowFiles implements AutoCloseable {
     /** A write waits at this many tails, because each has a hash table in memory. They hold a gap of a million payouts. */
     private static final int MAX_TAIL_COUNT = 24;
 
+    /** They hold a gap of 600,000 payouts. Each adds a cache miss to the lookup of an absent key. */
+    private static final int MAX_DELAYED_TAIL_COUNT = 10;
+
     private static final Duration SEAL_POLL_INTERVAL = Duration.ofMillis(5);
 
-    /** Each executor runs its tasks one at a time. */
-    record Executors(Executor sealer, Executor merger, Executor closer) {}
+    /**
+     * Each executor runs its tasks one at a time.
+     *
+     * @param sealDelay the time without a new tail after which a burst of writes counts as ended
+     */
+    record Executors(Executor sealer, Executor merger, Executor closer, Duration sealDelay) {}
 
     @FunctionalInterface
     private interface Step {
@@ -47,6 +54,8 @@ final class RowFiles implements AutoCloseable {
     /** Damage stops the compactions, and not the writes, on which a repair relies. */
     private volatile boolean compactionsStopped;
 
+    private volatile long lastFullTailAtNanos;
+
     /** After a failed write, the files may not match the memory, so all further writes fail. */
     private volatile @Nullable Exception failure;
 
@@ -61,6 +70,7 @@ final class RowFiles implements AutoCloseable {
         this.directory = directory;
         this.catalog = catalog;
         this.executors = executors;
+        lastFullTailAtNanos = System.nanoTime() - executors.sealDelay().toNanos();
         RowManifest manifest = stored == null ? createManifest(directory, requested) : stored;
         if (manifest.getFormatVersion() != FORMAT_VERSION) {
             throw new UnsupportedFormatException(
@@ -195,7 +205,8 @@ final class RowFiles implements AutoCloseable {
             throw e;
         }
         if (tailExtent.stored().getByteCount() >= layout.tailBytes()) {
-            RowLog.Extent newTail = RowLog.create(directory).sync();
+            RowLog.Extent newTail = tail.createSuccessor().sync();
+            lastFullTailAtNanos = System.nanoTime();
             versions.replaceFiles(files -> files.withNewTail(newTail));
             startCompactions();
         }
@@ -213,8 +224,27 @@ final class RowFiles implements AutoCloseable {
         executors.sealer().execute(() -> {
             boolean hasSealed = true;
             while (hasSealed) {
+                awaitEndOfBurst();
                 hasSealed = runStep(compactor::sealTail);
                 executors.merger().execute(this::mergeFiles);
+            }
+        });
+    }
+
+    /** A failover's gap arrives in one burst, which needs the CPU more. */
+    private void awaitEndOfBurst() {
+        while (System.nanoTime() - lastFullTailAtNanos < executors.sealDelay().toNanos()
+                && versions.peekFiles().tails().size() <= MAX_DELAYED_TAIL_COUNT
+                && !compactionsStopped) {
+            Uninterruptibles.sleepUninterruptibly(SEAL_POLL_INTERVAL);
+        }
+    }
+
+    /** Brings the filters into the page cache, because a primary probes them for each new key on its event loop. */
+    void preloadFilters() {
+        executors.merger().execute(() -> {
+            try (RowVersions.Version version = versions.acquire()) {
+                version.getFiles().indexes().forEach(RunIndex::loadFilter);
             }
         });
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.storage.kv;
 
 import static com.google.common.base.Preconditions.checkState;
 import static dev.payoutdb.storage.kv.MappedRows.ROW_START;
+import static dev.payoutdb.storage.kv.MappedRows.TOUCHED_ROW_COUNT;
 
 import dev.payoutdb.core.proto.StoredRowFile;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
@@ -25,6 +26,8 @@ final class RowLog {
     private static final int MIN_SLOT_COUNT = 1 << 8;
     private static final int MAX_SLOT_COUNT = 1 << (Long.SIZE - OFFSET_BITS);
 
+    private static final int OPEN_BATCH_ROW_COUNT = 4_096;
+
     /** The durable state of a log at one commit. */
     record Extent(RowLog log, MappedRows rows, StoredRowFile stored) {
         /** As {@link RowLogRepair#repairFile}. */
@@ -45,6 +48,9 @@ final class RowLog {
     private int keyCount;
     private long outdatedBytes;
 
+    @SuppressWarnings("UnusedVariable") // Its writes keep the compiler from removing the loads.
+    private long loadedSum;
+
     private RowLog(RowDirectory directory, RowFileWriter writer, int slotCount) {
         this.directory = directory;
         this.writer = writer;
@@ -55,6 +61,11 @@ final class RowLog {
 
     static RowLog create(RowDirectory directory) throws IOException {
         return create(directory, MIN_SLOT_COUNT);
+    }
+
+    /** Returns an empty log whose hash table need not grow for as many keys as this one has. */
+    RowLog createSuccessor() throws IOException {
+        return create(directory, Math.max(MIN_SLOT_COUNT, 2 * Integer.highestOneBit(keyCount / 3 * 4)));
     }
 
     private static RowLog create(RowDirectory directory, int slotCount) throws IOException {
@@ -81,9 +92,13 @@ final class RowLog {
         Extent extent = log.sync();
         for (long offset = 0; offset < stored.getByteCount(); ) {
             byte[] block = extent.rows().readBlock(offset);
-            log.putSlot(createSlot(hasher.hash(RowEncoding.readKey(block, ROW_START)), offset));
+            log.unpublishedSlots.add(createSlot(hasher.hash(RowEncoding.readKey(block, ROW_START)), offset));
+            if (log.unpublishedSlots.size() == OPEN_BATCH_ROW_COUNT) {
+                log.publishRows();
+            }
             offset += block.length;
         }
+        log.publishRows();
         return extent;
     }
 
@@ -153,8 +168,19 @@ final class RowLog {
 
     /** Makes the appended rows visible, after {@link #sync}. */
     void publishRows() {
-        for (int index = 0; index < unpublishedSlots.size(); index++) {
-            putSlot(unpublishedSlots.getLong(index));
+        for (int start = 0; start < unpublishedSlots.size(); start += TOUCHED_ROW_COUNT) {
+            int end = Math.min(start + TOUCHED_ROW_COUNT, unpublishedSlots.size());
+            long sum = 0;
+            for (int index = start; index < end; index++) {
+                sum += touchSlot(unpublishedSlots.getLong(index));
+            }
+            for (int index = start; index < end; index++) {
+                sum += touchRow(unpublishedSlots.getLong(index));
+            }
+            loadedSum = sum;
+            for (int index = start; index < end; index++) {
+                putSlot(unpublishedSlots.getLong(index));
+            }
         }
         unpublishedSlots = new LongArrayList();
     }

@@ -172,6 +172,15 @@ final class RunIndex {
         };
     }
 
+    /** Reads the filter sequentially, and maps its pages. An unreadable page is left for a lookup or the verification to report. */
+    void loadFilter() {
+        try {
+            filter.load();
+        } catch (InternalError _) {
+            // The JVM reports a failed page fault this way.
+        }
+    }
+
     private byte[] readFilterBlock(long bucket) {
         return filterFile.readBlock(filter, bucket * FILTER_BLOCK_BYTES, FILTER_BLOCK_BYTES);
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.storage.kv;
 
 import static dev.payoutdb.storage.kv.MappedRows.DIGIT_BYTES;
 import static dev.payoutdb.storage.kv.MappedRows.ROW_START;
+import static dev.payoutdb.storage.kv.MappedRows.TOUCHED_ROW_COUNT;
 
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,6 +27,9 @@ final class SortedRows implements RowCursor {
     private byte[] windowEndKey = {};
     private long[] offsets = {};
     private int nextIndex;
+
+    @SuppressWarnings("UnusedVariable") // Its writes keep the compiler from removing the loads.
+    private long loadedSum;
 
     /** The cursor starts at the first key, and stops before {@code endKey}. */
     SortedRows(MappedRows rows, byte[] endKey) {
@@ -61,7 +65,18 @@ final class SortedRows implements RowCursor {
         if (nextIndex == offsets.length && !Arrays.equals(windowEndKey, endKey)) {
             loadWindow(windowEndKey);
         }
+        if (nextIndex % TOUCHED_ROW_COUNT == 0) {
+            touchRows();
+        }
         return nextIndex < offsets.length ? RowEncoding.readRow(rows.readBlock(offsets[nextIndex++]), ROW_START) : null;
+    }
+
+    private void touchRows() {
+        long sum = 0;
+        for (int index = nextIndex; index < Math.min(offsets.length, nextIndex + TOUCHED_ROW_COUNT); index++) {
+            sum += RowFile.touchBytes(rows.mapping(), offsets[index], 1);
+        }
+        loadedSum = sum;
     }
 
     private void loadWindow(byte[] startKey) {

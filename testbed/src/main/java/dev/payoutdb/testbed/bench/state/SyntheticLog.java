@@ -20,6 +20,7 @@ import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.PullId;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.RecordList;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,9 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
     private static final int BATCH_COUNT = BLOCK_PAYOUT_COUNT / BATCH_PAYOUT_COUNT;
     static final int BLOCK_RECORD_COUNT = 2 * BLOCK_PAYOUT_COUNT + 2 * BATCH_COUNT;
     private static final int PAY_RUN_PAYOUT_COUNT = 25_000;
+
+    /** The payouts are in no file. A home shard would import younger ones at its next start. */
+    private static final long AGE_MS = 2 * Setting.DUPLICATE_WINDOW_MS.getMaximum();
 
     String formatKey(long index) {
         if (!hasRandomKeys) {
@@ -185,7 +189,7 @@ record SyntheticLog(LogPoint start, int accountCount, boolean hasRandomKeys) {
                     .setEpochId(epoch.id())
                     .setFirstPosition(nextPosition)
                     .setRecordCount(records.getRecordsCount())
-                    .setTimestampMs(System.currentTimeMillis())
+                    .setTimestampMs(System.currentTimeMillis() - AGE_MS)
                     .setEvidence(records.build().toByteString())
                     .setBodies(bodies.build().toByteString())
                     .build());
