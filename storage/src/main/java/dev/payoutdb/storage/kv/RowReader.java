@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one version of {@link RowFiles} in key order, on one thread at a time. */
 final class RowReader implements AutoCloseable {
@@ -19,6 +20,11 @@ final class RowReader implements AutoCloseable {
     private final Map<RowLog, SortedRows> logCursors = new HashMap<>();
 
     private byte[] sortedEndKey = {};
+
+    /** The last page's cursor. A page that starts at {@code pausedKey} continues it, instead of seeking in every run. */
+    private @Nullable RowCursor pausedCursor;
+
+    private byte[] pausedKey = {};
 
     /** Takes ownership of {@code version}. */
     RowReader(RowLayout layout, RowVersions.Version version) {
@@ -31,7 +37,25 @@ final class RowReader implements AutoCloseable {
         if (!Arrays.equals(endKey, sortedEndKey)) {
             logCursors.clear();
             sortedEndKey = endKey;
+            pausedCursor = null;
         }
+        RowCursor cursor =
+                pausedCursor != null && Arrays.equals(startKey, pausedKey) ? pausedCursor : openCursor(startKey);
+        pausedCursor = null;
+        for (Mutation row = cursor.readNext();
+                row != null && Arrays.compareUnsigned(row.key(), endKey) < 0;
+                row = cursor.readNext()) {
+            byte[] value = row.value();
+            if (value != null && !consumer.test(new Row(row.key(), value))) {
+                pausedCursor = cursor;
+                pausedKey = Arrays.copyOf(row.key(), row.key().length + 1);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private RowCursor openCursor(byte[] startKey) throws IOException {
         RowFileSet files = version.getFiles();
         List<RowCursor> sources = new ArrayList<>();
         if (layout.isResident(RowLayout.getPrefix(startKey))) {
@@ -44,16 +68,7 @@ final class RowReader implements AutoCloseable {
                 sources.add(openCursor(tail, startKey));
             }
         }
-        RowCursor cursor = new MergedCursor(sources);
-        for (Mutation row = cursor.readNext();
-                row != null && Arrays.compareUnsigned(row.key(), endKey) < 0;
-                row = cursor.readNext()) {
-            byte[] value = row.value();
-            if (value != null && !consumer.test(new Row(row.key(), value))) {
-                return false;
-            }
-        }
-        return true;
+        return new MergedCursor(sources);
     }
 
     private RowCursor openCursor(RowLog.Extent extent, byte[] startKey) throws IOException {
