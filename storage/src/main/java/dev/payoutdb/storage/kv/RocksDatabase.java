@@ -7,7 +7,6 @@ import dev.payoutdb.storage.kv.KeyValueStore.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -39,9 +38,6 @@ final class RocksDatabase implements RowCatalog {
 
     private static final int LAZY_BATCH_RESERVED_BYTES = 64 << 20;
     private static final int CONVERSION_PAGE_BYTES = 8 << 20;
-
-    /** A shard at its peak rate fills a tail every 1.5 s, and a gap every 0.2 s. */
-    private static final Duration SEAL_DELAY = Duration.ofMillis(700);
 
     private final Path directory;
     private final RocksDB handle;
@@ -108,7 +104,7 @@ final class RocksDatabase implements RowCatalog {
                     this,
                     manifest == null ? null : Protos.parse(RowManifest.parser(), manifest),
                     layout == null ? new RowLayout("", "", "", RowLayout.DEFAULT_TAIL_BYTES) : layout,
-                    new RowFiles.Executors(sealer, merger, closer, SEAL_DELAY));
+                    new RowFiles.Executors(sealer, merger, closer));
             rowFiles = opened;
             opened.preloadFilters();
             opened.startCompactions();

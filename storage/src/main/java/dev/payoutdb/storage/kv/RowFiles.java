@@ -28,14 +28,13 @@ final class RowFiles implements AutoCloseable {
     /** They hold a gap of 600,000 payouts. Each adds a cache miss to the lookup of an absent key. */
     private static final int MAX_DELAYED_TAIL_COUNT = 10;
 
+    /** Writes above 50 MB/s are a burst. A shard at its peak rate writes 20 MB/s, and a gap 150 MB/s. */
+    private static final long BURST_NANOS_PER_BYTE = 20;
+
     private static final Duration SEAL_POLL_INTERVAL = Duration.ofMillis(5);
 
-    /**
-     * Each executor runs its tasks one at a time.
-     *
-     * @param sealDelay the time without a new tail after which a burst of writes counts as ended
-     */
-    record Executors(Executor sealer, Executor merger, Executor closer, Duration sealDelay) {}
+    /** Each executor runs its tasks one at a time. */
+    record Executors(Executor sealer, Executor merger, Executor closer) {}
 
     @FunctionalInterface
     private interface Step {
@@ -54,7 +53,7 @@ final class RowFiles implements AutoCloseable {
     /** Damage stops the compactions, and not the writes, on which a repair relies. */
     private volatile boolean compactionsStopped;
 
-    private volatile long lastFullTailAtNanos;
+    private volatile long lastFullTailAtNanos = System.nanoTime();
 
     /** After a failed write, the files may not match the memory, so all further writes fail. */
     private volatile @Nullable Exception failure;
@@ -70,7 +69,6 @@ final class RowFiles implements AutoCloseable {
         this.directory = directory;
         this.catalog = catalog;
         this.executors = executors;
-        lastFullTailAtNanos = System.nanoTime() - executors.sealDelay().toNanos();
         RowManifest manifest = stored == null ? createManifest(directory, requested) : stored;
         if (manifest.getFormatVersion() != FORMAT_VERSION) {
             throw new UnsupportedFormatException(
@@ -233,7 +231,7 @@ final class RowFiles implements AutoCloseable {
 
     /** A failover's gap arrives in one burst, which needs the CPU more. */
     private void awaitEndOfBurst() {
-        while (System.nanoTime() - lastFullTailAtNanos < executors.sealDelay().toNanos()
+        while (System.nanoTime() - lastFullTailAtNanos < layout.tailBytes() * BURST_NANOS_PER_BYTE
                 && versions.peekFiles().tails().size() <= MAX_DELAYED_TAIL_COUNT
                 && !compactionsStopped) {
             Uninterruptibles.sleepUninterruptibly(SEAL_POLL_INTERVAL);

@@ -19,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,7 +40,7 @@ class RowFilesFaultTest {
     private static final RowLayout LAYOUT = new RowLayout("a", "p", "c", 4 << 10, 2);
     private static final RowLayout UNSEALED_LAYOUT = new RowLayout("", "cp", "", 1 << 30);
     private static final RowFiles.Executors DIRECT =
-            new RowFiles.Executors(Runnable::run, Runnable::run, Runnable::run, Duration.ZERO);
+            new RowFiles.Executors(Runnable::run, Runnable::run, Runnable::run);
     private static final int WRITE_COUNT = 40;
 
     @TempDir
