@@ -1,5 +1,7 @@
 package dev.payoutdb.storage.kv;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up several keys of one table step by step. A single lookup waits for about ten cache misses, one after the other. Here a short
+ * Looks up several keys of one table step by step. A single lookup waits for about five cache misses, one after the other. Here a short
  * loop first loads what each key needs for the next step, so the processor overlaps those misses. See journal/batched-lookups.md.
  */
 final class RowBatchLookup {
@@ -25,13 +27,11 @@ final class RowBatchLookup {
         }
     }
 
-    /** The next block that {@code search} needs. */
-    private record Step(Search search, RowFile file, long offset, int byteCount) {
-        static Step create(Search search, RowFile file, byte[] pointer, int start) {
-            return new Step(
-                    search, file, BigEndian.readLong(pointer, start), BigEndian.readInt(pointer, start + Long.BYTES));
-        }
-    }
+    /** The block of an index that has the entries of {@code search}. */
+    private record Bucket(Search search, long offset, int byteCount) {}
+
+    /** The newest run that has the hash of {@code search}. */
+    private record Candidate(Search search, RowRun run) {}
 
     @SuppressWarnings("UnusedVariable") // Its writes keep the compiler from removing the loads.
     private static long loadedSum;
@@ -68,79 +68,82 @@ final class RowBatchLookup {
         openSearches.removeIf(search -> search.row != null);
     }
 
-    /** A key that its first candidate run lacks is looked up again by itself. */
+    /** A key that its first candidate lacks is looked up again by itself. */
     void searchHistory(RowFileSet files, boolean isExpiring) throws IOException {
         files.tails().reversed().forEach(tail -> searchLog(tail.log()));
-        List<Step> steps = new ArrayList<>();
-        List<RowRun> runs = new ArrayList<>();
+        List<Candidate> candidates = new ArrayList<>();
         for (RunIndex index : files.indexes().reversed()) {
             List<Search> absentSearches = new ArrayList<>();
-            List<Step> buckets = probeFilters(index, absentSearches);
-            touchBlocks(buckets);
-            for (Step step : buckets) {
+            for (Bucket bucket : probeFilters(index, absentSearches)) {
                 long[] entries = RunIndex.selectEntries(
-                        step.file().readBlock(step.offset(), step.byteCount()), step.search().hash);
+                        index.getEntryFile().readBlock(bucket.offset(), bucket.byteCount()), bucket.search().hash);
                 if (entries.length == 0) {
-                    absentSearches.add(step.search());
+                    absentSearches.add(bucket.search());
                 } else {
-                    runs.add(files.getRun(RunIndex.getRunNumber(entries[entries.length - 1]), isExpiring));
-                    steps.add(step);
+                    int runNumber = RunIndex.getRunNumber(entries[entries.length - 1]);
+                    candidates.add(new Candidate(bucket.search(), files.getRun(runNumber, isExpiring)));
                 }
             }
             openSearches = absentSearches;
         }
-        for (int index = 0; index < steps.size(); index++) {
-            RowRun run = runs.get(index);
-            steps.set(index, findChild(steps.get(index).search(), run.getFile(), run.loadRoot()));
-        }
-        touchBlocks(steps);
-        for (int index = 0; index < steps.size(); index++) {
-            Step step = steps.get(index);
-            steps.set(index, findChild(step.search(), step.file(), readPage(step)));
-        }
-        touchBlocks(steps);
-        for (Step step : steps) {
-            Search search = step.search();
-            Mutation row = readPage(step).findRow(search.key);
+        touchLeaves(candidates.stream()
+                .filter(candidate -> candidate.run().findLocator() != null)
+                .toList());
+        for (Candidate candidate : candidates) {
+            Search search = candidate.search();
+            Mutation row = candidate.run().findRow(search.key, search.hash);
             search.row = row != null ? row : files.findHistoryRow(search.key, search.hash, isExpiring);
         }
     }
 
     /** Returns the buckets of the open searches that pass the filter of {@code index}, and adds the others to {@code absentSearches}. */
-    private List<Step> probeFilters(RunIndex index, List<Search> absentSearches) {
+    private List<Bucket> probeFilters(RunIndex index, List<Search> absentSearches) {
         long sum = 0;
         for (Search search : openSearches) {
             sum += index.touchFilter(search.hash);
         }
-        loadedSum = sum;
-        List<Step> buckets = new ArrayList<>();
+        List<Bucket> buckets = new ArrayList<>();
         for (Search search : openSearches) {
             byte[] filterBlock = index.probeFilter(search.hash);
             if (filterBlock == null) {
                 absentSearches.add(search);
             } else {
-                buckets.add(Step.create(search, index.getEntryFile(), filterBlock, RowFile.CHECKSUM_BYTES));
+                buckets.add(new Bucket(
+                        search,
+                        BigEndian.readLong(filterBlock, RowFile.CHECKSUM_BYTES),
+                        BigEndian.readInt(filterBlock, RowFile.CHECKSUM_BYTES + Long.BYTES)));
             }
         }
+        for (Bucket bucket : buckets) {
+            sum += index.getEntryFile().touchBytes(bucket.offset(), bucket.byteCount());
+        }
+        loadedSum = sum;
         return buckets;
     }
 
-    private static Step findChild(Search search, RowFile file, RowPage page) {
-        return Step.create(search, file, page.getBytes(), page.getPointerStart(page.findFloor(search.key)));
-    }
-
-    private static RowPage readPage(Step step) throws IOException {
-        return RowPage.decode(step.file().readBlock(step.offset(), step.byteCount()));
-    }
-
-    /** The first pass overlaps the walks of the page tables, which take longest. */
-    private static void touchBlocks(List<Step> steps) {
+    private static void touchLeaves(List<Candidate> candidates) {
+        int count = candidates.size();
+        LeafLocator[] locators = new LeafLocator[count];
+        int[] leafIndexes = new int[count];
+        long[] offsets = new long[count];
         long sum = 0;
-        for (Step step : steps) {
-            sum += step.file().touchBytes(step.offset(), 1);
+        for (int index = 0; index < count; index++) {
+            locators[index] = requireNonNull(candidates.get(index).run().findLocator());
+            sum += locators[index].touchSlot(candidates.get(index).search().hash);
         }
-        for (Step step : steps) {
-            sum += step.file().touchBytes(step.offset(), step.byteCount());
+        for (int index = 0; index < count; index++) {
+            leafIndexes[index] =
+                    Math.max(0, locators[index].findLeaf(candidates.get(index).search().hash));
+        }
+        for (int index = 0; index < count; index++) {
+            offsets[index] = locators[index].getOffset(leafIndexes[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += candidates
+                    .get(index)
+                    .run()
+                    .getFile()
+                    .touchBytes(offsets[index], locators[index].getByteCount(leafIndexes[index]));
         }
         loadedSum = sum;
     }

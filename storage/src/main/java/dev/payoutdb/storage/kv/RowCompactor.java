@@ -69,8 +69,9 @@ final class RowCompactor {
         try (RowRunWriter writer = new RowRunWriter(directory, number, false)) {
             for (Mutation row = cursor.readNext(); row != null; row = cursor.readNext()) {
                 checkNotCancelled();
-                writer.addRow(row);
-                entries.add(RunIndex.createEntry(hasher.hash(row.key()), number));
+                long hash = hasher.hash(row.key());
+                writer.addLocatedRow(row, hash);
+                entries.add(RunIndex.createEntry(hash, number));
             }
             run = writer.finish();
         }

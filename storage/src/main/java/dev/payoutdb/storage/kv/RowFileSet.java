@@ -103,7 +103,7 @@ record RowFileSet(
             for (int entryIndex = entries.length - 1; entryIndex >= 0; entryIndex--) {
                 // A deleted key keeps the entries of all its versions.
                 RowRun run = getRun(RunIndex.getRunNumber(entries[entryIndex]), isExpiring);
-                Mutation row = run.equals(searchedRun) ? null : run.findRow(key);
+                Mutation row = run.equals(searchedRun) ? null : run.findRow(key, hash);
                 if (row != null) {
                     return row;
                 }

@@ -14,7 +14,7 @@ final class RowPage {
     private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
     private final byte[] bytes;
-    private final IntArrayList offsets = new IntArrayList(64);
+    private final IntArrayList offsets = new IntArrayList(16);
 
     private RowPage(byte[] bytes, int start) {
         this.bytes = bytes;
@@ -51,17 +51,8 @@ final class RowPage {
     }
 
     RowPage readChild(RowFile file, int index) throws IOException {
-        return read(file, bytes, getPointerStart(index));
-    }
-
-    /** Returns where the pointer to the child {@code index} begins in {@link #getBytes}. */
-    int getPointerStart(int index) {
         int offset = offsets.getInt(index);
-        return offset + RowEncoding.readByteCount(bytes, offset) - RowFile.POINTER_BYTES;
-    }
-
-    byte[] getBytes() {
-        return bytes;
+        return read(file, bytes, offset + RowEncoding.readByteCount(bytes, offset) - RowFile.POINTER_BYTES);
     }
 
     @Nullable

@@ -14,9 +14,15 @@ final class RowRun {
 
     private final RowFile file;
     private final StoredRun stored;
+    private final @Nullable LeafLocator locator;
     private volatile @Nullable RowPage loadedRoot;
 
     RowRun(RowFile file, StoredRun stored) throws IOException {
+        this(file, stored, null);
+    }
+
+    RowRun(RowFile file, StoredRun stored, @Nullable LeafLocator locator) throws IOException {
+        this.locator = locator;
         this.file = file;
         this.stored = stored;
         if (!stored.getMerged()) {
@@ -32,7 +38,12 @@ final class RowRun {
         return stored;
     }
 
-    RowPage loadRoot() throws IOException {
+    @Nullable
+    LeafLocator findLocator() {
+        return locator;
+    }
+
+    private RowPage loadRoot() throws IOException {
         RowPage root = loadedRoot;
         if (root == null) {
             byte[] footer = file.readBlock(stored.getFile().getByteCount() - FOOTER_BYTES, FOOTER_BYTES);
@@ -43,11 +54,18 @@ final class RowRun {
     }
 
     @Nullable
-    Mutation findRow(byte[] key) throws IOException {
-        Cursor cursor = new Cursor(key);
-        return cursor.rowIndex < cursor.leaf.getRowCount() && cursor.leaf.compareKey(cursor.rowIndex, key) == 0
-                ? cursor.leaf.getRow(cursor.rowIndex)
-                : null;
+    Mutation findRow(byte[] key, long hash) throws IOException {
+        int leafIndex = locator == null ? -1 : locator.findLeaf(hash);
+        if (locator != null && leafIndex >= 0) {
+            Mutation row = RowPage.decode(file.readBlock(locator.getOffset(leafIndex), locator.getByteCount(leafIndex)))
+                    .findRow(key);
+            if (row != null) {
+                return row;
+            }
+        }
+        RowPage root = loadRoot();
+        RowPage directory = root.readChild(file, root.findFloor(key));
+        return directory.readChild(file, directory.findFloor(key)).findRow(key);
     }
 
     RowCursor openCursor(byte[] startKey) throws IOException {

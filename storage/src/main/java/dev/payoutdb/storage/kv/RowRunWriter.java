@@ -43,6 +43,7 @@ final class RowRunWriter implements AutoCloseable {
     private final PageBuilder leaf = new PageBuilder();
     private final PageBuilder directoryPage = new PageBuilder();
     private final PageBuilder root = new PageBuilder();
+    private final LeafLocator.Builder locator = new LeafLocator.Builder();
     private byte[] lastKey = {};
 
     /** The first page creates the file. */
@@ -66,6 +67,12 @@ final class RowRunWriter implements AutoCloseable {
         return openWriter;
     }
 
+    /** Adds a row of a run that is not merged. {@code hash} is that of its key. */
+    void addLocatedRow(Mutation row, long hash) throws IOException {
+        addRow(row);
+        locator.addKey(hash);
+    }
+
     void addRow(Mutation row) throws IOException {
         if (leaf.rows.position() >= pageBytes) {
             writeLeaf();
@@ -80,7 +87,11 @@ final class RowRunWriter implements AutoCloseable {
             root.addRow(writePage(directoryPage, false));
             directoryPage.separator = leaf.separator;
         }
+        long offset = getWriter().getByteCount();
         directoryPage.addRow(writePage(leaf, stored.getMerged() && leaf.rows.position() > 0));
+        if (!stored.getMerged()) {
+            locator.finishLeaf(offset, Math.toIntExact(getWriter().getByteCount() - offset));
+        }
     }
 
     /** Writes and empties {@code page}, and returns its row for the parent. */
@@ -116,7 +127,10 @@ final class RowRunWriter implements AutoCloseable {
         RowFileWriter writer = getWriter();
         writer.beginBlock(RowFile.POINTER_BYTES).put(rootPointer);
         writer.endBlock();
-        return new RowRun(writer.getFile(), stored.setFile(writer.sync()).build());
+        return new RowRun(
+                writer.getFile(),
+                stored.setFile(writer.sync()).build(),
+                stored.getMerged() ? null : locator.build(writer.getFile().getArena(), writer.getByteCount()));
     }
 
     @Override
