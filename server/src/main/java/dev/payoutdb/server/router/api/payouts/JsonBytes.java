@@ -11,6 +11,15 @@ final class JsonBytes {
     /** Holds a number or a time. */
     private static final int RESERVE_BYTES = 32;
 
+    /** By byte of UTF-8. A generator escapes the characters of four bytes too. */
+    private static final boolean[] NEEDS_ESCAPE = new boolean[1 << Byte.SIZE];
+
+    static {
+        for (int value = 0; value < NEEDS_ESCAPE.length; value++) {
+            NEEDS_ESCAPE[value] = value < ' ' || value >= 0xf0 || value == '"' || value == '\\';
+        }
+    }
+
     private final byte[] bytes = new byte[CAPACITY + RESERVE_BYTES];
     private int length;
     private boolean isValid;
@@ -42,12 +51,11 @@ final class JsonBytes {
     /** Appends the UTF-8 of a string's content, without quotes. */
     JsonBytes appendText(byte[] text, int offset, int byteCount) {
         if (reserve(byteCount)) {
+            boolean needsEscape = false;
             for (int index = offset; index < offset + byteCount; index++) {
-                // A generator escapes the characters of four bytes too.
-                if ((text[index] >= (byte) 0xf0 && text[index] < ' ') || text[index] == '"' || text[index] == '\\') {
-                    isValid = false;
-                }
+                needsEscape |= NEEDS_ESCAPE[Byte.toUnsignedInt(text[index])];
             }
+            isValid = !needsEscape;
             System.arraycopy(text, offset, bytes, length, byteCount);
             length += byteCount;
         }
