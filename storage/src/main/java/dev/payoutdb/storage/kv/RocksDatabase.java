@@ -48,6 +48,7 @@ final class RocksDatabase implements RowCatalog {
     // A thread starts only with its first task.
     private final ExecutorService sealer = createExecutor("row-sealer");
     private final ExecutorService merger = createExecutor("row-merger");
+    private final ExecutorService syncer = createExecutor("row-syncer");
     private final ExecutorService closer = createExecutor("row-closer");
 
     private @Nullable RowFiles rowFiles;
@@ -59,7 +60,7 @@ final class RocksDatabase implements RowCatalog {
         this.handle = handle;
         this.options = options;
         this.onDamage = onDamage;
-        rowDirectory = new RowDirectory(directory, new SecureRandom());
+        rowDirectory = new RowDirectory(directory, new SecureRandom(), syncer);
     }
 
     /** Its tasks are unnecessary after a shutdown. */
@@ -408,6 +409,7 @@ final class RocksDatabase implements RowCatalog {
         }
         sealer.close();
         merger.close();
+        syncer.close();
         closer.close();
         if (rowFiles != null) {
             rowFiles.close();

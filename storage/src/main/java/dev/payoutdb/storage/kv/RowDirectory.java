@@ -14,18 +14,28 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.random.RandomGenerator;
 
 /** The directory of one store's row files. Every change of the disk passes through it, so that a test can cut the power there. */
 class RowDirectory implements AutoCloseable {
     private final Path path;
     private final RandomGenerator random;
+    private final Executor syncExecutor;
     private final Set<RowFile> openFiles = ConcurrentHashMap.newKeySet();
 
     /** {@code random} must be thread-safe if several threads create files. */
     RowDirectory(Path path, RandomGenerator random) {
+        this(path, random, Runnable::run);
+    }
+
+    /** {@code syncExecutor} runs the work of {@link #startSync}. */
+    RowDirectory(Path path, RandomGenerator random, Executor syncExecutor) {
         this.path = path;
         this.random = random;
+        this.syncExecutor = syncExecutor;
     }
 
     Path resolve(String name) {
@@ -74,6 +84,16 @@ class RowDirectory implements AutoCloseable {
 
     void syncFile(RowFile file) throws IOException {
         file.getChannel().force(false);
+    }
+
+    /** Begins {@link #syncFile} beside further appends. The kernel reports a failed write only once, so the caller must get the result. */
+    Future<Boolean> startSync(RowFile file) {
+        FutureTask<Boolean> task = new FutureTask<>(() -> {
+            syncFile(file);
+            return true;
+        });
+        syncExecutor.execute(task);
+        return task;
     }
 
     void syncNames() throws IOException {

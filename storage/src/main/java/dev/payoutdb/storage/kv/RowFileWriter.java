@@ -1,9 +1,13 @@
 package dev.payoutdb.storage.kv;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.StoredRowFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +17,7 @@ final class RowFileWriter {
     private static final int BUFFER_BYTES = 128 << 10;
 
     /** Bounds the dirty pages, whose write-back in one burst would delay the journal's fsyncs. */
-    private static final int SYNC_INTERVAL_BYTES = 16 << 20;
+    private static final int SYNC_INTERVAL_BYTES = 8 << 20;
 
     private final RowDirectory directory;
     private final RowFile file;
@@ -22,7 +26,11 @@ final class RowFileWriter {
     private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
     private int blockStart;
     private long writtenBytes;
+
+    /** These are durable once {@link #runningSync} has succeeded. */
     private long syncedBytes;
+
+    private @Nullable Future<Boolean> runningSync;
 
     /** {@code file} must be empty. */
     RowFileWriter(RowDirectory directory, RowFile file) {
@@ -76,8 +84,27 @@ final class RowFileWriter {
                 buffer = ByteBuffer.allocate(Math.max(byteCount, BUFFER_BYTES));
             }
             if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
-                syncFile();
+                // A node's event loop may be waiting for a log, but never for a compaction.
+                if (RowFile.Kind.LOG.matchesName(file.getName())) {
+                    awaitRunningSync();
+                    runningSync = directory.startSync(file);
+                    syncedBytes = writtenBytes;
+                } else {
+                    syncFile();
+                }
             }
+        }
+    }
+
+    private void awaitRunningSync() throws IOException {
+        if (runningSync != null) {
+            try {
+                Uninterruptibles.getUninterruptibly(runningSync);
+            } catch (ExecutionException e) {
+                Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
+                throw new IOException("Cannot sync file=" + file.getName(), e.getCause());
+            }
+            runningSync = null;
         }
     }
 
@@ -98,6 +125,7 @@ final class RowFileWriter {
     }
 
     private void syncFile() throws IOException {
+        awaitRunningSync();
         if (syncedBytes < writtenBytes) {
             directory.syncFile(file);
             syncedBytes = writtenBytes;

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -199,6 +200,32 @@ class RowFilesFaultTest {
             assertThat(catalog.damage).isEmpty();
         }
         MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** Linux reports a failed write-back to one fsync only, so the write's last fsync succeeds. */
+    @Test
+    void failsALargeWriteIfAnFsyncBesideItsAppendsFails() throws IOException {
+        ModelCatalog catalog = new ModelCatalog();
+        ModelDirectory directory = new ModelDirectory(root, 9) {
+            private boolean hasFailed;
+
+            @Override
+            void syncFile(RowFile file) throws IOException {
+                if (!hasFailed && file.getChannel().size() > 1 << 20) {
+                    hasFailed = true;
+                    throw new IOException("Input/output error");
+                }
+            }
+        };
+        try (RowFiles files = new RowFiles(directory, catalog, null, UNSEALED_LAYOUT, DIRECT)) {
+            int commitCount = catalog.candidates.size();
+            List<Mutation> rows = IntStream.range(0, 120)
+                    .mapToObj(index -> new Mutation(encode("p" + index), new byte[100_000]))
+                    .toList();
+
+            assertThatThrownBy(() -> files.write(rows, catalog.createBatch())).hasMessage("Input/output error");
+            assertThat(catalog.candidates).hasSize(commitCount);
+        }
     }
 
     @Test

@@ -29,6 +29,9 @@ public final class StateMachine {
     /** A payout that is open when its generation ends is written twice and read again, so a failover has larger generations. */
     private static final int GAP_GENERATION_FACTOR = 2;
 
+    /** A flush delays the next generation, and only shortens a restart. The default then covers a gap of a million payouts. */
+    private static final int GAP_FLUSH_FACTOR = 12;
+
     /** How long after a catch-up its promotion and first payouts are expected to take, the failure timeout included. */
     private static final long PROMOTION_WINDOW_MS = 3_000;
 
@@ -299,7 +302,9 @@ public final class StateMachine {
         boolean isLarge = state.tables.getDirtyBytes() >= environment.getSetting(Setting.STATE_GENERATION_BYTES);
         long position = state.getApplied().getPosition();
         boolean flush = flushedPosition < requiredFlushPosition
-                || position - flushedPosition >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS);
+                || position - flushedPosition
+                        >= environment.getSetting(Setting.STATE_FLUSH_POSITIONS)
+                                * (isInFailover() ? GAP_FLUSH_FACTOR : 1);
         Iterable<Mutation> generation = state.freezeGeneration();
         List<DamagedStoreException> failures = new ArrayList<>(1);
         Runnable write = () -> {
