@@ -77,7 +77,7 @@ Run 1's crash was detected at 0.08 s, sealed at 0.19, copied at 1.85 and signed 
 
 Computing is user time. The kernel's time also has page faults and file reads. The tunnel's figure is its whole CPU time.
 
-At the peak the product used 85 cores: 48 in nodes, 28 in routers, 5 in witnesses and 2.4 in gateways. At a third of that rate it used 67, so most of the cost is for reads and for messages, and not for payouts.
+At the peak the product used 84 cores: 48 in nodes, 28 in routers, 5 in witnesses and 2.4 in gateways. At a third of that rate it used 67, so most of the cost is for reads and for messages, and not for payouts.
 
 ### Why the last were last
 
@@ -86,14 +86,14 @@ At the peak the product used 85 cores: 48 in nodes, 28 in routers, 5 in witnesse
 - **The slowest group had a slower machine.** The hypervisor withheld 5, 20, 38 and 49% of those four witnesses' time, in the order of their copies.
 - **A witness spent 16 core-seconds on 1.3 GB:** 5.8 in file reads, 3.1 in collections, 2.6 in the tunnel, 2.4 in TLS, 1.2 on its loop and 1.0 in the compiler. Its young generation had 26 MB, so every page was promoted, and the heap grew to 1.4 GB.
 - **The last shard, and five other late ones, shared two machines** that were 5 to 7% idle. Their loops were runnable but not running for 40 to 51% of the time.
-- **Twelve shards failed over again,** 27 to 62 s after the loss, while the second followers caught up and the clients retried. A batch needs nearly every shard, so writes did not return to their rate until the load ended.
+- **Eleven shards failed over again,** 27 to 62 s after the loss, while the second followers caught up and the clients retried. A batch needs nearly every shard, so writes did not return to their rate until the load ended.
 
 ### The check
 
 The bank had 30,075,559 receipts and no second arrival. The shards held exactly as many payouts, and none was pending, uncertain or unresolved. All 106 ledgers were complete and signed off. Of the acknowledged payouts,
 every 200th and the last of each epoch were looked up at the bank, 227,566 lookups in all, and each had a receipt. The generators gave up on 1,503 payouts after 60 s, of which 1,126 were stored.
 
-**The history check did not finish.** Each of the 16 generators read all 20 million ledger entries. They had read all but two ledgers without a violation being printed, but the checker prints only at its end.
+**The history check did not finish.** Each of the 16 generators read all 20 million ledger entries. Two ledgers remained after five minutes.
 A primary on a machine with 62% of its time withheld then answered almost no page: its queue of listings was first in, first out, so each page had used up the router's 5 s before it started.
 
 ### Wrong guesses
@@ -101,4 +101,4 @@ A primary on a machine with 62% of its time withheld then answered almost no pag
 - **The second west follower competes with the standby.** Run 1's CPU times suggested that. Those followers belonged to shards that had already failed over.
 - **The stall's rule missed a string that spans two fragments of a packet.** It leaked again with another algorithm: for four shards of the region, and for the crash, whose gap was 2,581 and which paid again after 1.0 s.
   The rule marks only the connections that a follower dials.
-- **The check waits for the machine that we looked at first.** Destroying it cost two more failovers, and did not help.
+- **The check waits for the machine that we looked at first.** We destroyed it, which did not help.

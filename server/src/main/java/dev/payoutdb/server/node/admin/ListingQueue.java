@@ -6,12 +6,18 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Runs payout listings in order, one for each turn of the event loop. A page reads up to 2,000 rows, so the pages of
+ * Runs payout listings, one for each turn of the event loop. A page reads up to 2,000 rows, so the pages of
  * many clients would silence the heartbeat, or occupy all threads that read the store.
  */
 public final class ListingQueue {
     /** The router has given up by then, so dropping the listing loses nothing, and bounds the queue. */
     private static final long MAX_WAIT_MS = 5_000;
+
+    /**
+     * A listing that has waited longer gives way to newer ones. In a queue that stays full, each reply would otherwise come
+     * just after the router's timeout.
+     */
+    private static final long MAX_ORDERED_WAIT_MS = MAX_WAIT_MS / 2;
 
     private record Listing(long queuedAtMs, Consumer<Runnable> task) {}
 
@@ -46,9 +52,11 @@ public final class ListingQueue {
     }
 
     private void runListing() {
-        long oldestAllowedMs = loop.monotonicMillis() - MAX_WAIT_MS;
-        listings.removeIf(listing -> listing.queuedAtMs() < oldestAllowedMs);
-        Listing listing = listings.pollFirst();
+        long nowMs = loop.monotonicMillis();
+        listings.removeIf(listing -> nowMs - listing.queuedAtMs() > MAX_WAIT_MS);
+        boolean isOverloaded =
+                !listings.isEmpty() && nowMs - listings.getFirst().queuedAtMs() > MAX_ORDERED_WAIT_MS;
+        Listing listing = isOverloaded ? listings.pollLast() : listings.pollFirst();
         if (listing == null) {
             isBusy = false;
         } else {

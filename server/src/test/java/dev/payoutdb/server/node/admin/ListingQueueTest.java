@@ -56,6 +56,23 @@ class ListingQueueTest {
         assertThat(served).containsExactly("recent");
     }
 
+    @Test
+    void repliesInTimeWhenMoreArriveThanItCanServe() {
+        List<Long> latenciesMs = new ArrayList<>();
+        for (int turn = 0; turn < 100; turn++) {
+            long queuedAtMs = loop.monotonicMillis();
+            for (int index = 0; index < 2; index++) {
+                queue.add(() -> {
+                    loop.nowNanos += TimeUnit.MILLISECONDS.toNanos(400);
+                    latenciesMs.add(loop.monotonicMillis() - queuedAtMs);
+                });
+            }
+            loop.runTurn();
+        }
+
+        assertThat(latenciesMs).hasSize(100).allMatch(latencyMs -> latencyMs < 5_000);
+    }
+
     private void addListing(String name) {
         queue.add(() -> served.add(name));
     }
