@@ -26,6 +26,7 @@ import dev.payoutdb.simulation.workload.Results;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +129,38 @@ class CatchUpTest extends Scenario {
 
         assertThat(pages).hasSizeGreaterThan(80);
         assertThat(requests).hasSize(1);
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
+    void leavesASlowWitnessForAFasterOne(long seed) {
+        assertLastSourceOfSlowCopy(seed, 0, false);
+    }
+
+    @SeededTest
+    void returnsToASlowWitnessFromSlowerOnes(long seed) {
+        assertLastSourceOfSlowCopy(seed, 900, true);
+    }
+
+    private void assertLastSourceOfSlowCopy(long seed, long farDelayMs, boolean endsInWest) {
+        start(seed, new ClusterConfig().set(Setting.PAGE_BYTES, 1));
+        beginStall();
+        List<String> keys = writePayouts(80);
+        cluster.runFor(16_000);
+        String west = getWitness(Site.WEST).getName();
+        Predicate<Packet> isPage = matchTo(standby, MessageCase.CHUNK_PAGE);
+        network.slowConnection(isPage.and(packet -> packet.involves(west)), 300);
+        network.slowConnection(isPage.and(packet -> !packet.involves(west)), farDelayMs);
+        List<Packet> reads = recordPackets(matchFrom(standby, MessageCase.CHUNK_READ));
+
+        awaitPromotionAfter(firstPrimary::crash);
+
+        assertThat(reads)
+                .extracting(packet -> packet.involves(west))
+                .startsWith(true)
+                .contains(false)
+                .endsWith(endsInWest);
+        assertThat(getModel().getEpoch()).isEqualTo(2);
         assertLedgerRecovered(keys);
     }
 

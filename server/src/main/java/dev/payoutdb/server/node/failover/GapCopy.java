@@ -13,6 +13,7 @@ import dev.payoutdb.server.protocol.Scope;
 import dev.payoutdb.storage.log.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,10 +30,14 @@ final class GapCopy {
     /** The silence after which the read of a catch-up gives way to the sealed witnesses, which are known to be alive. */
     private static final long CATCH_UP_SILENCE_MS = 250;
 
+    /** With this many pages waiting for their fsync, this node's disk limits the copy. */
+    private static final int SLOW_DISK_PAGE_COUNT = 6;
+
     private final ShardContext context;
     private final Scope scope;
     private final long forcedEpoch;
     private final ShardLog log;
+    private final CopyBalancer balancer;
     private final List<CopyPlan.Source> unreadSources = new ArrayList<>();
 
     /** The ends of the witnesses' logs that came with their replies to the seal, nearest witness first. */
@@ -55,6 +60,7 @@ final class GapCopy {
         this.context = context;
         this.scope = scope;
         log = context.getLog();
+        balancer = new CopyBalancer(context.getTopology().getInitialWitnessGroups(), context.shard());
         scope.onClose(this::cancelRead);
     }
 
@@ -156,9 +162,8 @@ final class GapCopy {
             return;
         }
         for (CopyPlan.Source source : unreadSources) {
-            long endPosition = Math.min(
-                    plan.evidence().getEndPosition(), LogSummaries.findCommonPosition(source.log(), plan.evidence()));
-            if (source.log().getBase().getPosition() <= copiedPosition && endPosition > copiedPosition) {
+            if (hasNextPosition(source)) {
+                long endPosition = findEndPosition(source);
                 // Its fsync overlaps the request.
                 limitReplayPoint();
                 unreadSources.remove(source);
@@ -170,6 +175,15 @@ final class GapCopy {
             }
         }
         onFailed.accept("no source serves the evidence after position=" + copiedPosition);
+    }
+
+    private long findEndPosition(CopyPlan.Source source) {
+        return Math.min(
+                plan.evidence().getEndPosition(), LogSummaries.findCommonPosition(source.log(), plan.evidence()));
+    }
+
+    private boolean hasNextPosition(CopyPlan.Source source) {
+        return source.log().getBase().getPosition() <= copiedPosition && findEndPosition(source) > copiedPosition;
     }
 
     private void cancelRead() {
@@ -248,6 +262,41 @@ final class GapCopy {
 
         void start(ChunkRead.Builder range) {
             ChunkFetcher.stream(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
+            // In evidence-only mode the sources differ in their bodies.
+            if (context.areRemoteBodiesEnabled()) {
+                scheduleRateCheck();
+            }
+        }
+
+        private void scheduleRateCheck() {
+            long position = copiedPosition;
+            long timeMs = context.getMonotonicMs();
+            readScope.schedule(CopyBalancer.INTERVAL_MS, () -> checkRate(position, timeMs));
+        }
+
+        /** Changes the source if the application waits for it, and another may be faster. */
+        private void checkRate(long earlierPosition, long earlierTimeMs) {
+            boolean isLimitedBySource = awaitedSyncCount < SLOW_DISK_PAGE_COUNT
+                    && context.getState().getApplied().getPosition() >= earlierPosition;
+            double rate = (copiedPosition - earlierPosition) / Math.max(1.0, context.getMonotonicMs() - earlierTimeMs);
+            Optional<CopyPlan.Source> other = unreadSources.stream()
+                    .filter(candidate -> !candidate.name().equals(source) && hasNextPosition(candidate))
+                    .findFirst();
+            if (isLimitedBySource
+                    && other.isPresent()
+                    && balancer.shouldChangeSource(source, other.get().name(), rate, endPosition - copiedPosition)) {
+                unreadSources.remove(other.get());
+                unreadSources.removeIf(candidate -> candidate.name().equals(source));
+                unreadSources.addAll(
+                        0,
+                        plan.sources().stream()
+                                .filter(candidate -> candidate.name().equals(source))
+                                .toList());
+                unreadSources.addFirst(other.get());
+                finish(false);
+            } else {
+                scheduleRateCheck();
+            }
         }
 
         long getSilenceMs() {
