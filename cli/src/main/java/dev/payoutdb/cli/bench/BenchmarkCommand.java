@@ -166,7 +166,9 @@ abstract class BenchmarkCommand implements Callable<Integer> {
                     duration -> traffic.createProfile(shardCount, generatorCount, duration),
                     Duration.ofSeconds(warmUpSeconds),
                     startTime,
-                    target.createCheckOptions(),
+                    target.createCheckOptions()
+                            .withLedgerEntriesOf(
+                                    shard -> !target.receiptsByKey || shard % generatorCount == generatorIndex),
                     outputDirectory == null || repeatCount == 1
                             ? outputDirectory
                             : outputDirectory.resolve(Integer.toString(repeat)));

@@ -98,7 +98,8 @@ final class TargetOptions {
                 Duration.ofSeconds(settleSeconds),
                 Duration.ofMillis(clockToleranceMs),
                 0,
-                receiptsByKey);
+                receiptsByKey,
+                _ -> true);
     }
 
     private static String readToken(String variable) {

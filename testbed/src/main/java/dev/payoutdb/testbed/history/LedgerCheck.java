@@ -31,6 +31,9 @@ final class LedgerCheck {
         if (ledger.contradictionCount() > 0) {
             context.report(Promise.P1, "the sources of a ledger contradict each other", ledger.id());
         }
+        if (!context.getOptions().readsLedgerEntries().test(ledger.shard())) {
+            return;
+        }
         Totals totals = new Totals();
         AtomicLong lastPosition = new AtomicLong();
         view.forEachLedgerEntry(ledger.id(), entry -> {
@@ -103,6 +106,13 @@ final class LedgerCheck {
             return;
         }
         List<String> named = payout.gap() == null ? List.of() : payout.gap().ledgerIds();
+        if (!context.getOptions().readsLedgerEntries().test(payout.commit().shard())) {
+            listing = getLedgers(payout).map(Ledger::id).filter(named::contains).toList();
+        }
+        checkListing(payout, named, listing);
+    }
+
+    private void checkListing(Payout payout, List<String> named, List<String> listing) {
         if (!payout.location().equals(named.isEmpty() ? "primary" : "gap_ledger")
                 || named.size() != listing.size()
                 || !listing.containsAll(named)) {

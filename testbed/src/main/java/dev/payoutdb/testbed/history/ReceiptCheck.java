@@ -1,6 +1,5 @@
 package dev.payoutdb.testbed.history;
 
-import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.testbed.history.ApiModel.Receipt;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -10,17 +9,18 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** P2, and the agreement of the stored states with the provider's log. The log is read after the lookups. */
 final class ReceiptCheck {
+    private static final int PARALLEL_LOOKUPS = 3;
     private static final int KEYS_PER_LOOKUP = 10_000;
 
     /** How far a client's clock may be behind the provider's, in addition to {@link CheckOptions#clockTolerance}. */
@@ -79,11 +79,11 @@ final class ReceiptCheck {
     }
 
     private void lookUpReceipts(History history, ClusterView view) {
-        Iterator<String> keys = IntStream.range(0, history.getPayoutCount())
+        IntStream.range(0, history.getPayoutCount())
                 .mapToObj(history.getKeySpace()::formatKey)
-                .iterator();
-        Iterators.partition(keys, KEYS_PER_LOOKUP)
-                .forEachRemaining(page -> view.lookUpReceipts(page).forEach(this::checkReceipt));
+                .gather(Gatherers.windowFixed(KEYS_PER_LOOKUP))
+                .gather(Gatherers.mapConcurrent(PARALLEL_LOOKUPS, view::lookUpReceipts))
+                .forEach(receipts -> receipts.forEach(this::checkReceipt));
     }
 
     private void checkReceipt(Receipt receipt) {

@@ -168,6 +168,20 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void comparesLocationWithRangeIfAnotherGeneratorReadsTheLedger() {
+        HistoryChecker checker = new HistoryChecker(cluster);
+        CheckOptions options = OPTIONS.withLedgerEntriesOf(_ -> false);
+        cluster.ledgerEntries.add(cluster.ledgerEntries.getLast());
+        assertThat(checker.check(List.of(history), options).violations()).isEmpty();
+
+        storePayout(createPayout(IN_GAP, 1));
+
+        assertThat(checker.check(List.of(history), options).violations())
+                .extracting(Violation::rule)
+                .containsExactly("a payout in a ledger's range is not in the ledger");
+    }
+
+    @Test
     void findsEntryListedTwice() {
         cluster.ledgerEntries.add(cluster.ledgerEntries.getLast());
         assertViolation(Promise.P1, "location differs");
