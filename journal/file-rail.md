@@ -10,7 +10,7 @@ while a batch must be written within 1 s, or a promotion waits for it. The bank 
 | Raise `send_deadline_ms` to minutes | A promotion would wait that long for a silent gateway. |
 | Each shard commits its part of a file, and later a release. A gateway renames the file once it has all releases, and voids it otherwise. The archive is a second record for restores. | Our first design, on paper only. We estimated 9,000 to 13,000 lines, with new records, new cases in the cross-check and the restore, and a rename that needs all 40 shards within 1 s. One shard's failover would void a file. |
 | A separate spooling service with the HTTP API | It needs its own replication and failover. |
-| **The archive is the bank, as far as the cluster knows. A payout arrives when the archive's log has it, and the gateways move that log's entries into files.** | Chosen. About 2,500 lines, all in the adapter. |
+| **The archive is the bank, as far as the cluster knows. A payout arrives when the archive's log has it, and the gateways move that log's entries into files.** | Chosen. About 3,300 lines, all in the adapter. |
 
 The first design already needed a replicated, append-only store with create-if-absent, and trusted it across a restore. Such a store is a consensus service: only one writer creates object N. So a gapless series of
 objects is a log, and each append is conditional on the whole state before it. Once that log has every payout and every result, it is an ordinary receipt log with a lag bound of 0. Fences, grants, the ledger, restores and

@@ -425,3 +425,5 @@ Two expected failures of `EmployerTest` demanded that a rerun of unclaimed rows 
 
 Two tests of `BankBehaviorTest` on a bank that rejects everything failed for 7 of 24 seeds, both before and after a change that only shifted the draws. One allowed 30 s for a backoff that may itself be 30 s.
 The other allowed 2 s for several single requests at 2 requests a second. Both limits now follow from the payouts' stored backoffs. The tests keep their seed. With other seeds, 2 of 24 runs still fail an earlier assertion, because a payout is not `pending` at that instant; we infer a late lookup at that rate.
+
+The expected failure `sendsEarlierPayoutsWhileLongOutagesRecur` demanded what [no rule can do safely](bank-outages.md#a-quota-on-the-log-and-a-bank-that-flaps). Its replacement demands that the payouts wait, that `status` names the way out, and that this way works.

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator delivers pending payouts by other means. The bank fails a test at a key's second arrival. */
 class BankOutageTest extends Scenario {
@@ -32,12 +31,14 @@ class BankOutageTest extends Scenario {
     private List<PayoutRequest> requests;
 
     /** No periodic read finds the manual payments in time. */
+    private static ClusterConfig createConfig(long lagBoundMs) {
+        return new ClusterConfig()
+                .set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs)
+                .set(Setting.RECEIPT_LOG_INTERVAL_MS, 100_000);
+    }
+
     private void startWithRareReads(long seed, long lagBoundMs) {
-        start(
-                seed,
-                new ClusterConfig()
-                        .set(Setting.RECEIPT_LAG_BOUND_MS, lagBoundMs)
-                        .set(Setting.RECEIPT_LOG_INTERVAL_MS, 100_000));
+        start(seed, createConfig(lagBoundMs));
         awaitState(writePayout(), PayoutState.PAID);
     }
 
@@ -480,15 +481,20 @@ class BankOutageTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each outage may hide a manual delivery for one lag bound",
-            withExceptions = AssertionError.class)
-    void sendsEarlierPayoutsWhileLongOutagesRecur() {
-        runSetUp(() -> {
-            startWithRareReads(SEED, LAG_BOUND_MS);
-            runOutage(OUTAGE_MS);
-            runFlappingBank(OUTAGE_MS, OUTAGE_MS);
-        });
+    void sendsEarlierPayoutsWhileOutagesRecurOnlyOnceTheyCountAsShort() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        runOutage(OUTAGE_MS);
+        runFlappingBank(OUTAGE_MS, OUTAGE_MS);
+
+        // At any time, the last lag bound has had an outage, and so may hide a manual delivery.
+        assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) == null);
+        assertThat(firstPrimary.listConditions())
+                .filteredOn(condition -> condition.getCode().equals("receipt_log_unread"))
+                .singleElement()
+                .matches(condition -> condition.getRemedy().contains("raise min_bank_outage_ms"));
+
+        cluster.reloadTopology(createConfig(LAG_BOUND_MS).set(Setting.MIN_BANK_OUTAGE_MS, OUTAGE_MS + 5_000));
+        runFlappingBank(OUTAGE_MS, 2 * OUTAGE_MS - 2_000);
 
         assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) != null);
     }

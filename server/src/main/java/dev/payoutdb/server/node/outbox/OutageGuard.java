@@ -412,6 +412,6 @@ public final class OutageGuard {
                                 .formatted(scope, Math.ceilDiv(remainingMs, 1_000), provider)
                         : "%s, because the receipt log of %s has not been read since an outage or a pause."
                                 .formatted(scope, provider),
-                "Stop all manual payments, and wait. Sending resumes by itself once the log is read. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files.");
+                "Stop all manual payments, and wait. Sending resumes by itself once the log is read. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files. If outages recur and nobody pays manually during them, raise min_bank_outage_ms above their length.");
     }
 }
