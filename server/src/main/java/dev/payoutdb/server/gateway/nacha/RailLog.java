@@ -74,15 +74,20 @@ final class RailLog {
             long number = index.getState().getNextSegment();
             Optional<StoredSegment> next = segments.findSegment(number);
             if (next.isEmpty()) {
-                if (!segments.hasSegment(number - 1)) {
-                    throw new IOException(
-                            "The archive has lost segment %d, which this gateway has read. Was it restored?"
-                                    .formatted(number - 1));
-                }
-                return index.getState();
+                return checkLastSegment();
             }
             index.applySegment(next.get());
         }
+    }
+
+    /** Returns the applied state. A segment that followed a lost one would be acknowledged, and never read. */
+    private RailState checkLastSegment() throws IOException {
+        long lastNumber = index.getState().getNextSegment() - 1;
+        if (!segments.hasSegment(Math.max(0, lastNumber))) {
+            throw new IOException("The archive has lost segment %d, which this gateway has read. Was it restored?"
+                    .formatted(lastNumber));
+        }
+        return index.getState();
     }
 
     /**
@@ -92,7 +97,7 @@ final class RailLog {
     synchronized Optional<RailSegment> appendSegment(Function<RailState, Optional<RailSegment.Builder>> createSegment)
             throws IOException {
         for (int attemptCount = 0; ; attemptCount++) {
-            RailState state = attemptCount == 0 ? index.getState() : catchUp();
+            RailState state = attemptCount == 0 ? checkLastSegment() : catchUp();
             RailSegment segment = createSegment
                     .apply(state)
                     .map(builder -> linkSegment(builder, state))

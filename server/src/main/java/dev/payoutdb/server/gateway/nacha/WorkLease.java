@@ -96,7 +96,9 @@ final class WorkLease {
     }
 
     void releaseIfHeld() throws IOException {
-        appendIf(this::isHeld, RailSegment.newBuilder().setLeaseHolder(""));
+        if (isHeld(log.getIndex().getState())) {
+            appendIf(this::isHeld, RailSegment.newBuilder().setLeaseHolder(""));
+        }
     }
 
     @CanIgnoreReturnValue

@@ -122,6 +122,8 @@ class FileSenderTest extends RailScenario {
         submitPayouts(fixture.createPayout("acme"));
         byte[] segment = fixture.objects.remove("log-000000000001");
         assertThatThrownBy(() -> runStepAfter(2_000)).hasMessageContaining("has lost segment 1");
+        assertThatThrownBy(() -> submitPayouts(fixture.createPayout("acme")))
+                .hasMessageContaining("has lost segment 1");
 
         RailLog other = fixture.startGateway(FaultPoint.NONE, new MemoryRows()).log();
         for (int count = 0; count < 2; count++) {
