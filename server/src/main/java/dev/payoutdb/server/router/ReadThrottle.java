@@ -7,6 +7,11 @@ package dev.payoutdb.server.router;
  */
 final class ReadThrottle {
     private static final double HEADROOM = 1.25;
+
+    /** Once the primary has stopped shedding, the limit doubles in each half-life. With {@link #HEADROOM} that takes six. */
+    private static final double RECOVERY_HEADROOM = 3;
+
+    private static final long RECOVERY_HALF_LIFE_COUNT = 4;
     /** Admits a few reads at any refusal rate, so that a recovery is noticed. */
     private static final double MIN_ALLOWANCE = 20;
 
@@ -15,6 +20,7 @@ final class ReadThrottle {
     private double offeredCount;
     private double acceptedCount;
     private long decayedAtMs;
+    private long halfLivesSinceRefusal;
 
     /** Returns whether to send a read. If so, {@link #recordOutcome} must follow. */
     boolean admitRead(long nowMs, double throttleDraw) {
@@ -24,8 +30,10 @@ final class ReadThrottle {
             offeredCount *= factor;
             acceptedCount *= factor;
             decayedAtMs = nowMs;
+            halfLivesSinceRefusal += Math.abs(halfLives);
         }
-        double allowance = HEADROOM * acceptedCount + MIN_ALLOWANCE;
+        double headroom = halfLivesSinceRefusal >= RECOVERY_HALF_LIFE_COUNT ? RECOVERY_HEADROOM : HEADROOM;
+        double allowance = headroom * acceptedCount + MIN_ALLOWANCE;
         if (offeredCount <= allowance || throttleDraw * offeredCount < allowance) {
             return true;
         }
@@ -36,5 +44,6 @@ final class ReadThrottle {
     void recordOutcome(boolean accepted) {
         offeredCount++;
         acceptedCount += accepted ? 1 : 0;
+        halfLivesSinceRefusal = accepted ? halfLivesSinceRefusal : 0;
     }
 }
