@@ -75,6 +75,7 @@ copy_runtime() {
   rm -rf "$1.tmp"
   cp -R "$root_directory/cli/target/lib" "$1.tmp" &&
     cp -R "$root_directory/server/src/main/resources/jvm" "$1.tmp/jvm" &&
+    mkdir "$1.tmp/testbed" && mv "$1.tmp"/payoutdb-testbed-*.jar "$1.tmp/testbed" &&
     mv "$1.tmp" "$1"
 }
 

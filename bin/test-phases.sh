@@ -8,7 +8,7 @@ processor_count=$(nproc)
 readonly PROCESSORS_PER_CLUSTER=4
 readonly GIB_PER_CLUSTER=6
 # These cluster tests take longest, so they start first.
-readonly FIRST_CLUSTER_TESTS='DocumentationIT|ClusterCommandsIT|IncidentIT|BackupIT|HttpApiIT|HealthIT|ChaosIT|StoreFaultIT|FailoverIT|ReplacementIT'
+readonly FIRST_CLUSTER_TESTS='RollingUpgradeIT|DocumentationIT|ClusterCommandsIT|IncidentIT|BackupIT|HttpApiIT|HealthIT|ChaosIT|StoreFaultIT|FailoverIT|ReplacementIT'
 # These have the smallest timing margins, so they run when no other cluster is left to start.
 readonly LAST_CLUSTER_TESTS='FalseFailoverIT'
 readonly PARALLEL_EXECUTION=(

@@ -1561,6 +1561,48 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      tags: [operations]
+      summary: Read the cluster versions of all processes and shards
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: What the processes have reported after the request arrived. Another router's report can be 7 s old.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Upgrade'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      tags: [operations]
+      summary: Put a cluster version in force, after which the earlier release cannot start
+      description: >-
+        It fails with `precondition_failed` unless every process in the topology answers and supports the version.
+        A repetition succeeds.
+      parameters:
+        - $ref: '#/components/parameters/SessionToken'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [cluster_version, reason]
+              properties:
+                cluster_version: {type: integer, minimum: 0, description: The upgrade's `newest_version`.}
+                reason: {type: string, minLength: 1}
+      responses:
+        '200':
+          description: The version is on disk. The state is `finalizing` until every process and shard has it.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Upgrade'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/router-statistics:
     get:
       operationId: getRouterStatistics
@@ -2736,6 +2778,35 @@ components:
         next_cursor: {$ref: '#/components/schemas/NextCursor'}
         unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
 
+    Upgrade:
+      type: object
+      required: [state, cluster_version, newest_version, blockers, processes, shards]
+      properties:
+        state: {type: string, enum: [current, installing, ready_to_finalize, finalizing]}
+        cluster_version: {type: integer}
+        newest_version: {type: integer, description: The newest cluster version that any process supports.}
+        blockers: {type: array, description: The processes that lack `newest_version` or do not answer., items: {type: string}}
+        processes:
+          type: array
+          items:
+            type: object
+            description: The release and the versions are null if the process is unreachable.
+            required: [name, reachable, release, oldest_version, newest_version, cluster_version]
+            properties:
+              name: {type: string}
+              reachable: {type: boolean}
+              release: {type: [string, 'null']}
+              oldest_version: {type: [integer, 'null']}
+              newest_version: {type: [integer, 'null']}
+              cluster_version: {type: [integer, 'null']}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [shard, rules_version]
+            properties:
+              shard: {type: integer}
+              rules_version: {type: [integer, 'null'], description: Null if the shard is unavailable.}
     Health:
       type: object
       required: [status, router, conditions, owed, processes, shards]

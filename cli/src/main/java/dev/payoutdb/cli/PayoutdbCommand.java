@@ -35,6 +35,7 @@ import dev.payoutdb.cli.operator.RejectedCommand;
 import dev.payoutdb.cli.operator.SiteCommand;
 import dev.payoutdb.cli.operator.StatusCommand;
 import dev.payoutdb.cli.operator.UncertainCommand;
+import dev.payoutdb.cli.operator.UpgradeCommand;
 import dev.payoutdb.cli.operator.WriteOffCommand;
 import dev.payoutdb.cli.pay.PayCommand;
 import dev.payoutdb.cli.support.CommandException;
@@ -51,6 +52,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -70,55 +72,66 @@ import picocli.CommandLine.UnmatchedArgumentException;
         versionProvider = PayoutdbCommand.VersionProvider.class,
         usageHelpAutoWidth = true)
 public final class PayoutdbCommand implements StartTimeSource {
-    private static final List<Class<?>> SUBCOMMANDS = List.of(
-            DemoCommand.class,
-            ClusterCommand.class,
-            PayCommand.class,
-            PayRunCommand.class,
-            EmployerCommand.class,
-            CancelCommand.class,
-            ReissueCommand.class,
-            WriteOffCommand.class,
-            ChangesCommand.class,
-            StatusCommand.class,
-            LedgerCommand.class,
-            UncertainCommand.class,
-            RejectedCommand.class,
-            ConflictCommand.class,
-            ExportCommand.class,
-            PayoutCommand.class,
-            OutboxCommand.class,
-            ConfigurationCommand.class,
-            PromotionCommand.FailoverCommand.class,
-            PromotionCommand.SwitchoverCommand.class,
-            PlacementCommand.PinCommand.class,
-            PlacementCommand.UnpinCommand.class,
-            SiteCommand.class,
-            ActionsCommand.class,
-            AuditCommand.class,
-            ReceiptsCommand.class,
-            BackupCommand.class,
-            RestoreCommand.class,
-            ProviderMain.class,
-            InitCommand.class,
-            RevokeCommand.class,
-            RotateAuthorityCommand.class,
-            FormatCommand.class,
-            CheckAdapterCommand.class,
+    private static final List<Class<?>> PROCESS_COMMANDS = List.of(
             ProcessCommand.NodeCommand.class,
             ProcessCommand.WitnessCommand.class,
             ProcessCommand.GatewayCommand.class,
             ProcessCommand.RouterCommand.class,
-            ProcessCommand.CoordinatorCommand.class,
-            CredentialCommand.class,
-            BenchCommand.class,
-            ChaosCommand.class,
-            CommandLine.HelpCommand.class);
+            ProcessCommand.CoordinatorCommand.class);
 
     private final boolean ownsProcess;
 
     private PayoutdbCommand(boolean ownsProcess) {
         this.ownsProcess = ownsProcess;
+    }
+
+    /** It needs the testbed, which is not on the class path of a server process. */
+    private static List<Class<?>> listSubcommands() {
+        return List.of(
+                DemoCommand.class,
+                ClusterCommand.class,
+                PayCommand.class,
+                PayRunCommand.class,
+                EmployerCommand.class,
+                CancelCommand.class,
+                ReissueCommand.class,
+                WriteOffCommand.class,
+                ChangesCommand.class,
+                StatusCommand.class,
+                LedgerCommand.class,
+                UncertainCommand.class,
+                RejectedCommand.class,
+                ConflictCommand.class,
+                ExportCommand.class,
+                PayoutCommand.class,
+                OutboxCommand.class,
+                ConfigurationCommand.class,
+                PromotionCommand.FailoverCommand.class,
+                PromotionCommand.SwitchoverCommand.class,
+                PlacementCommand.PinCommand.class,
+                PlacementCommand.UnpinCommand.class,
+                SiteCommand.class,
+                UpgradeCommand.class,
+                ActionsCommand.class,
+                AuditCommand.class,
+                ReceiptsCommand.class,
+                BackupCommand.class,
+                RestoreCommand.class,
+                ProviderMain.class,
+                InitCommand.class,
+                RevokeCommand.class,
+                RotateAuthorityCommand.class,
+                FormatCommand.class,
+                CheckAdapterCommand.class,
+                ProcessCommand.NodeCommand.class,
+                ProcessCommand.WitnessCommand.class,
+                ProcessCommand.GatewayCommand.class,
+                ProcessCommand.RouterCommand.class,
+                ProcessCommand.CoordinatorCommand.class,
+                CredentialCommand.class,
+                BenchCommand.class,
+                ChaosCommand.class,
+                CommandLine.HelpCommand.class);
     }
 
     @Override
@@ -135,20 +148,26 @@ public final class PayoutdbCommand implements StartTimeSource {
 
     public static void main(String[] arguments) {
         // Building the models of all subcommands takes as long as a short command itself.
-        List<Class<?>> namedSubcommands = SUBCOMMANDS.stream()
+        List<Class<?>> subcommands = findCommand(PROCESS_COMMANDS, arguments)
+                .or(() -> findCommand(listSubcommands(), arguments))
+                .<List<Class<?>>>map(List::of)
+                .orElseGet(PayoutdbCommand::listSubcommands);
+        System.exit(createCommandLine(subcommands, true).execute(arguments));
+    }
+
+    private static Optional<Class<?>> findCommand(List<Class<?>> commands, String[] arguments) {
+        return commands.stream()
                 .filter(type -> arguments.length > 0
                         && type != CommandLine.HelpCommand.class
                         && requireNonNull(type.getAnnotation(Command.class))
                                 .name()
                                 .equals(arguments[0]))
-                .toList();
-        System.exit(createCommandLine(namedSubcommands.isEmpty() ? SUBCOMMANDS : namedSubcommands, true)
-                .execute(arguments));
+                .findFirst();
     }
 
     /** Returns the command line. It exits with 0 on success, 1 on a failure, 2 on a usage error, or one of {@link ExitCodes}. */
     public static CommandLine createCommandLine() {
-        return createCommandLine(SUBCOMMANDS, false);
+        return createCommandLine(listSubcommands(), false);
     }
 
     private static CommandLine createCommandLine(List<Class<?>> subcommands, boolean ownsProcess) {

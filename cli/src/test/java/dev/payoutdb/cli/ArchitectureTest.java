@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -14,6 +15,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
+import dev.payoutdb.core.version.VersionGate;
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.gateway.BankProviderConfig;
 import dev.payoutdb.server.gateway.BankProviderFactory;
@@ -179,6 +182,19 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(belongToAnyOf(StateTables.class, RowTable.class, PositionTable.class))
                 .check(CLASSES);
+    }
+
+    /** So the code for the previous release is deleted by the next one, and no release talks to an older one than that. */
+    @Test
+    void versionGatesServeOnlyTheUpgradeFromThePreviousVersion() {
+        VersionRange supported = VersionRange.SUPPORTED;
+
+        assertThat(supported.newest() - supported.oldest()).isBetween(0, 1);
+        assertThat(VersionGate.values())
+                .as(
+                        "Delete each gate of a version up to %s, with the code that runs while it is closed",
+                        supported.oldest())
+                .allMatch(gate -> !gate.isOpen(supported.oldest()) && gate.isOpen(supported.newest()));
     }
 
     @Test

@@ -38,8 +38,8 @@ class DocumentationIT {
     @Test
     void runsCommandTourWithHttpAndSdkExamples() throws Exception {
         Files.writeString(directory.resolve("Example.java"), extractBlocks("docs/sdk.md", "java"));
-        assertThat(runPages("docs/cli.md", "docs/api.md", "docs/reads.md", "docs/sdk.md"))
-                .contains("8 rows: 8 new", "Balanced: 8 payouts")
+        assertThat(runPages("docs/cli.md", "docs/api.md", "docs/reads.md", "docs/upgrades.md", "docs/sdk.md"))
+                .contains("8 rows: 8 new", "Balanced: 8 payouts", "No running process supports a newer one")
                 .containsPattern("acme-2027-01-15-w1042 is (pending|paid)");
     }
 

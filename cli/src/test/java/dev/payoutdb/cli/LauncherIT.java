@@ -34,6 +34,7 @@ class LauncherIT {
     Path directory;
 
     private Path releaseDirectory;
+    private String javaOptions = "";
 
     private record Result(int exitCode, String output) {}
 
@@ -46,7 +47,10 @@ class LauncherIT {
         }
         Path libraryDirectory = Files.createDirectories(releaseDirectory.resolve("lib"));
         for (File jar : new File("target/lib").getAbsoluteFile().listFiles()) {
-            Files.createSymbolicLink(libraryDirectory.resolve(jar.getName()), jar.toPath());
+            Path jarDirectory = jar.getName().startsWith("payoutdb-testbed-")
+                    ? Files.createDirectory(libraryDirectory.resolve("testbed"))
+                    : libraryDirectory;
+            Files.createSymbolicLink(jarDirectory.resolve(jar.getName()), jar.toPath());
         }
         Files.createSymbolicLink(
                 libraryDirectory.resolve("jvm"),
@@ -65,6 +69,17 @@ class LauncherIT {
     void startsAProcessCommandWithItsJvmOptionsAndReturnsItsExitCode() throws Exception {
         Result result = runLauncher(NODE_ARGUMENTS);
         assertThat(result).isEqualTo(new Result(1, "error: The topology file missing.json does not exist\n"));
+    }
+
+    @Test
+    void keepsTheTestbedOffTheClassPathOfAServer() throws Exception {
+        javaOptions = "-XshowSettings:properties";
+
+        assertThat(runLauncher("gateway", "--topology", "missing.json", "--name", "gateway")
+                        .output())
+                .contains("payoutdb-server-", "error: The topology file missing.json does not exist")
+                .doesNotContain("payoutdb-testbed-");
+        assertThat(runLauncher("cluster", "--help").output()).contains("payoutdb-testbed-", "Usage: payoutdb cluster");
     }
 
     @Test
@@ -154,6 +169,7 @@ class LauncherIT {
                 .redirectErrorStream(true);
         Collections.addAll(builder.command(), arguments);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("PAYOUTDB_JAVA_OPTIONS", javaOptions);
         builder.environment().put("PAYOUTDB_TOKEN", "token");
         builder.environment().put("XDG_CACHE_HOME", directory.resolve("cache").toString());
         return builder.start();

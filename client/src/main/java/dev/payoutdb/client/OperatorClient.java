@@ -22,6 +22,7 @@ import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.client.model.Site;
 import dev.payoutdb.client.model.TimeRange;
 import dev.payoutdb.client.model.UnexplainedReceipt;
+import dev.payoutdb.client.model.Upgrade;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,6 +63,18 @@ public final class OperatorClient {
     public Health getHealth() {
         return executor.execute(
                 new ApiRequest(ApiRequest.Kind.READ, "/v1/health", null), new SessionTokens(), Health.class);
+    }
+
+    /** Returns the cluster versions of all processes and shards. */
+    public Upgrade getUpgrade() {
+        return executor.execute(
+                new ApiRequest(ApiRequest.Kind.READ, "/v1/upgrade", null), new SessionTokens(), Upgrade.class);
+    }
+
+    /** Puts {@code clusterVersion} in force, which every process must support. The earlier release can then no longer start. */
+    public Upgrade finalizeUpgrade(int clusterVersion, String reason) {
+        return postBody(
+                "/v1/upgrade/finalize", Map.of("cluster_version", clusterVersion, "reason", reason), Upgrade.class);
     }
 
     /** Returns the shards as the router last heard of them, also while they are unavailable. */

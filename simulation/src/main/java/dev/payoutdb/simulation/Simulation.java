@@ -20,6 +20,7 @@ import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.faults.BankIncidents;
 import dev.payoutdb.simulation.faults.DifferingFiles;
 import dev.payoutdb.simulation.faults.RandomFaults;
+import dev.payoutdb.simulation.faults.RollingUpgrade;
 import dev.payoutdb.simulation.faults.WitnessContents;
 import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.runtime.PacketFilter;
@@ -63,6 +64,7 @@ public final class Simulation {
     private final RandomWorkload workload;
     private final OperatorRoutine routine;
     private final RandomFaults faults;
+    private final @Nullable RollingUpgrade upgrade;
     private final FinalAudit audit;
     private final PayRunWorkload payRuns;
     private @Nullable UndetectedRollback rollback;
@@ -115,7 +117,12 @@ public final class Simulation {
         return Math.floorMod(seed, 80) >= 60;
     }
 
-    private Simulation(World world, Mode mode, boolean settlesLater) {
+    /** Two of seven blocks of 10 seeds have a rolling upgrade, so that every mode and every bank meets it. */
+    private static boolean hasUpgrade(long seed) {
+        return Math.floorMod(seed, 70) >= 50;
+    }
+
+    private Simulation(World world, Mode mode, boolean settlesLater, boolean hasUpgrade) {
         this.mode = mode;
         random = world.random().split();
         ClusterConfig config = ClusterConfig.drawRandom(random);
@@ -140,6 +147,7 @@ public final class Simulation {
                             true));
         }
         DifferingFiles.scheduleEdits(cluster, world.random().split());
+        upgrade = hasUpgrade ? new RollingUpgrade(cluster) : null;
         clients = new Clients(cluster);
         operator = new Operator(cluster);
         workload = new RandomWorkload(clients);
@@ -160,7 +168,7 @@ public final class Simulation {
         World world = World.create(seed, traceLevel, traceOutput);
         Violation violation = null;
         try {
-            new Simulation(world, Mode.forSeed(seed), settlesLater(seed)).run();
+            new Simulation(world, Mode.forSeed(seed), settlesLater(seed), hasUpgrade(seed)).run();
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {
@@ -195,7 +203,11 @@ public final class Simulation {
         if (random.drawChance(0.9)) {
             cluster.runFor(random.nextLong(1_000, 2_000));
         }
-        runFaultPhase(random.nextLong(MIN_FAULT_PHASE_MS, MAX_FAULT_PHASE_MS));
+        long faultPhaseMs = random.nextLong(MIN_FAULT_PHASE_MS, MAX_FAULT_PHASE_MS);
+        if (upgrade != null) {
+            upgrade.start(faultPhaseMs);
+        }
+        runFaultPhase(faultPhaseMs);
         switch (mode) {
             case STANDARD, PROVIDER_BOUND -> {}
             case BANK_OUTAGE -> prepareBankIncidents().payManuallyDuringOutage();
@@ -209,6 +221,9 @@ public final class Simulation {
         workload.stop();
         routine.setResolving(false);
         audit.verifyShardsPay();
+        if (upgrade != null) {
+            upgrade.verifyCompletion();
+        }
         payrolls.finishPayrolls();
         paydays.finishRuns();
         List<ShardListing> listings = audit.verifyConvergence();

@@ -2,6 +2,7 @@ package dev.payoutdb.core.runtime;
 
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.core.version.ClusterVersion;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -18,9 +19,10 @@ public record Environment(
         RandomGenerator random,
         Supplier<Topology> topologySource,
         MeterRegistry metrics,
-        Conditions conditions) {
+        Conditions conditions,
+        ClusterVersion clusterVersion) {
 
-    /** Creates the environment of a state machine that shares its conditions with nothing else. */
+    /** Creates the environment of a state machine that shares its conditions and its cluster version with nothing else. */
     public Environment(
             String processName,
             EventLoop loop,
@@ -28,12 +30,21 @@ public record Environment(
             RandomGenerator random,
             Supplier<Topology> topologySource,
             MeterRegistry metrics) {
-        this(processName, loop, network, random, topologySource, metrics, new Conditions());
+        this(
+                processName,
+                loop,
+                network,
+                random,
+                topologySource,
+                metrics,
+                new Conditions(),
+                ClusterVersion.createInMemory());
     }
 
     /** Returns this environment with {@code replacement} as its network. */
     public Environment withNetwork(Network replacement) {
-        return new Environment(processName, loop, replacement, random, topologySource, metrics, conditions);
+        return new Environment(
+                processName, loop, replacement, random, topologySource, metrics, conditions, clusterVersion);
     }
 
     public Topology getTopology() {

@@ -7,8 +7,10 @@ import dev.payoutdb.core.proto.HealthQuery;
 import dev.payoutdb.core.proto.HealthReport;
 import dev.payoutdb.core.proto.RelayedReport;
 import dev.payoutdb.core.runtime.Conditions;
+import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.version.ClusterVersion;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -21,14 +23,16 @@ public final class HealthResponder implements Network.Receiver {
     private final Network network;
     private final EventLoop loop;
     private final Conditions conditions;
+    private final ClusterVersion clusterVersion;
     private final String machineId;
     private final Map<String, RouterReport> routerReports = new TreeMap<>();
 
-    public HealthResponder(Network network, EventLoop loop, Conditions conditions, String machineId) {
+    public HealthResponder(Environment environment, String machineId) {
         this.machineId = machineId;
-        this.network = network;
-        this.loop = loop;
-        this.conditions = conditions;
+        network = environment.network();
+        loop = environment.loop();
+        conditions = environment.conditions();
+        clusterVersion = environment.clusterVersion();
     }
 
     @Override
@@ -46,6 +50,7 @@ public final class HealthResponder implements Network.Receiver {
         HealthReport.Builder report = HealthReport.newBuilder()
                 .addAllConditions(conditions.collect())
                 .setVersion(Release.VERSION)
+                .setClusterVersion(clusterVersion.getAnnouncement())
                 .setWallTimeMs(loop.currentTimeMillis())
                 .setMachineId(machineId)
                 .setPropertiesHash(properties.hash());

@@ -473,6 +473,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 .setApplied(context.getState().getApplied())
                 .setForked(context.forkDetector().isForked())
                 .setOriginFingerprint(context.getState().getOriginFingerprint())
+                .setRulesVersion(context.getState().getHeader().getRulesVersion())
                 .setAppliedPayoutCount(context.getState().getHeader().getPayoutCount());
         if (status.getRole() == NodeStatus.Role.CANDIDATE) {
             status.setCandidateEpoch(ownEpoch);

@@ -2,6 +2,8 @@ package dev.payoutdb.server.process;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
@@ -33,13 +35,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The locked data directory of one process. {@code identity.properties} ties it to a cluster and a process, and
- * {@code store/} holds its stores.
+ * The locked data directory of one process. {@code identity.properties} ties it to a cluster, a process and a
+ * cluster version, and {@code store/} holds its stores.
  */
 final class DataDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final String IDENTITY_FILE_NAME = "identity.properties";
     private static final String VERSION_FIELD = "format_version";
+    private static final String CLUSTER_VERSION_FIELD = "cluster_version";
+    private static final String FINALIZED_VERSION_FIELD = "finalized_version";
     private static final String FORMAT_VERSION = "5";
     private static final Set<String> EARLIER_FORMAT_VERSIONS = Set.of("1", "2", "3", "4");
 
@@ -48,10 +52,12 @@ final class DataDirectory implements AutoCloseable {
     private final Path path;
     private final FileDisk lock;
 
-    private final String identityText;
+    private final Map<String, String> identity;
+    private int clusterVersion = VersionRange.SUPPORTED.oldest();
+    private int finalizedVersion;
 
     private DataDirectory(Path path, FileDisk lock, Map<String, String> identity) {
-        identityText = Joiner.on("\n").withKeyValueSeparator("=").join(identity) + "\n";
+        this.identity = identity;
         this.path = path;
         this.lock = lock;
     }
@@ -132,6 +138,34 @@ final class DataDirectory implements AutoCloseable {
                         .formatted(path, field, stored.getProperty(field), field, expected));
             }
         });
+        checkClusterVersion(path, stored);
+    }
+
+    /** A directory of a release before 0.7.0 has no cluster version. */
+    private static void checkClusterVersion(Path path, Properties stored) {
+        if (!stored.containsKey(CLUSTER_VERSION_FIELD)) {
+            return;
+        }
+        Integer version = Ints.tryParse(stored.getProperty(CLUSTER_VERSION_FIELD));
+        Integer finalized = Ints.tryParse(stored.getProperty(FINALIZED_VERSION_FIELD, ""));
+        // A finalized version is stored twice, so that one damaged digit cannot finalize the cluster.
+        if (version == null || finalized == null || (finalized != 0 && !finalized.equals(version))) {
+            throw new ConfigurationException("%s is damaged: it has cluster_version=%s and finalized_version=%s"
+                    .formatted(
+                            path.resolve(IDENTITY_FILE_NAME),
+                            stored.getProperty(CLUSTER_VERSION_FIELD),
+                            stored.getProperty(FINALIZED_VERSION_FIELD)));
+        }
+        VersionRange supported = VersionRange.SUPPORTED;
+        if (!supported.contains(version)) {
+            String remedy = version > supported.newest()
+                    ? "A finalized upgrade cannot be rolled back. Install the release that the cluster runs."
+                    : "First install a release that supports both %d and %d, and run 'payoutdb upgrade finalize'."
+                            .formatted(version, version + 1);
+            throw new ConfigurationException(
+                    "The data directory %s has cluster_version=%d, and this release supports only version %s. %s"
+                            .formatted(path, version, supported, remedy));
+        }
     }
 
     private static Properties readIdentity(Path path) throws IOException {
@@ -153,13 +187,37 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private void initializeFiles() throws IOException {
+    private synchronized void initializeFiles() throws IOException {
+        Properties stored = Files.exists(path.resolve(IDENTITY_FILE_NAME)) ? readIdentity(path) : new Properties();
+        boolean hasClusterVersion = stored.containsKey(CLUSTER_VERSION_FIELD);
+        if (hasClusterVersion) {
+            clusterVersion = Integer.parseInt(stored.getProperty(CLUSTER_VERSION_FIELD));
+            finalizedVersion = Integer.parseInt(stored.getProperty(FINALIZED_VERSION_FIELD));
+        }
         // The version changes before any store does, so that the previous release refuses data that it would misread.
-        if (!Files.exists(path.resolve(IDENTITY_FILE_NAME))
-                || !FORMAT_VERSION.equals(readIdentity(path).getProperty(VERSION_FIELD))) {
-            DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), identityText);
+        if (!hasClusterVersion || !FORMAT_VERSION.equals(stored.getProperty(VERSION_FIELD))) {
+            DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), formatIdentity());
         }
         Directories.createPrivateDirectory(getStorePath());
+    }
+
+    private synchronized String formatIdentity() {
+        Map<String, Object> fields = new LinkedHashMap<>(identity);
+        fields.put(CLUSTER_VERSION_FIELD, clusterVersion);
+        fields.put(FINALIZED_VERSION_FIELD, finalizedVersion);
+        return Joiner.on("\n").withKeyValueSeparator("=").join(fields) + "\n";
+    }
+
+    /** Returns the newest finalized cluster version that the process has stored, or 0. */
+    synchronized int getFinalizedVersion() {
+        return finalizedVersion;
+    }
+
+    /** From now on, a release that lacks {@code version} refuses the directory. */
+    synchronized void storeFinalizedVersion(int version) throws IOException {
+        clusterVersion = Math.max(clusterVersion, version);
+        finalizedVersion = version == clusterVersion ? version : 0;
+        DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), formatIdentity());
     }
 
     private Path getStorePath() {
@@ -225,7 +283,8 @@ final class DataDirectory implements AutoCloseable {
     }
 
     /** Rewrites the identity file if it is damaged, and then describes the damage. */
-    Optional<String> repairIdentityFile() {
+    synchronized Optional<String> repairIdentityFile() {
+        String identityText = formatIdentity();
         Path file = path.resolve(IDENTITY_FILE_NAME);
         try {
             if (Files.exists(file)

@@ -31,7 +31,13 @@ final class LoopRuntime {
     LoopRuntime(ProcessContext context, String peerName, io.netty.channel.EventLoop nettyLoop) {
         this.context = context;
         loop = new NettyEventLoop(nettyLoop, context.blockingExecutor(), context.fatalErrorHandler());
-        network = new NettyNetwork(peerName, loop, context.topologySource(), context.identity(), context.metrics());
+        network = new NettyNetwork(
+                peerName,
+                loop,
+                context.topologySource(),
+                context.identity(),
+                context.versionGuard(),
+                context.metrics());
         boolean isFirstLoop = peerName.equals(context.config().name()) || peerName.endsWith("#0");
         Conditions conditions =
                 isFirstLoop ? context.conditions() : context.conditions().createForOtherLoop();
@@ -44,7 +50,8 @@ final class LoopRuntime {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 context.topologySource()::getTopology,
                 context.metrics(),
-                conditions);
+                conditions,
+                context.versionGuard().getClusterVersion());
     }
 
     /** Creates the only loop of a process, on a thread of its own. */
@@ -65,8 +72,7 @@ final class LoopRuntime {
         loop.execute(new LoopDelayMonitor(environment)::scheduleProbe);
         Address address = context.config().listenAddress();
         if (address != null) {
-            HealthResponder responder = new HealthResponder(
-                    network, loop, environment.conditions(), address.isLoopback() ? "" : readMachineId());
+            HealthResponder responder = new HealthResponder(environment, address.isLoopback() ? "" : readMachineId());
             UnreachableReporter reporter = new UnreachableReporter(environment);
             setHealthReceiver((peer, envelope) -> {
                 reporter.recordQuery(peer);

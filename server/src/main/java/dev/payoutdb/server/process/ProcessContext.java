@@ -5,6 +5,7 @@ import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologySource;
 import dev.payoutdb.server.security.ProcessSecrets;
 import dev.payoutdb.server.transport.TlsIdentity;
+import dev.payoutdb.server.transport.VersionGuard;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ record ProcessContext(
         TopologySource topologySource,
         ProcessSecrets secrets,
         TlsIdentity identity,
+        VersionGuard versionGuard,
         MeterRegistry metrics,
         Conditions conditions,
         ExecutorService blockingExecutor,

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.payoutdb.core.Release;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.version.ClusterVersion;
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.config.ConfigurationException;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
@@ -12,9 +14,11 @@ import dev.payoutdb.server.config.TopologySource;
 import dev.payoutdb.server.logging.LogConfigurator;
 import dev.payoutdb.server.security.ProcessSecrets;
 import dev.payoutdb.server.transport.TlsIdentity;
+import dev.payoutdb.server.transport.VersionGuard;
 import dev.payoutdb.storage.log.UnsupportedFormatException;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -122,8 +126,18 @@ public final class ServerProcess {
         }
         ExecutorService blockingExecutor = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+        VersionGuard versionGuard = new VersionGuard(createClusterVersion(), ServerProcess::exitWithError);
+        conditions.addSource(versionGuard::reportRefusals);
         ProcessContext context = new ProcessContext(
-                config, topologySource, secrets, identity, metrics, conditions, blockingExecutor, this::haltOnError);
+                config,
+                topologySource,
+                secrets,
+                identity,
+                versionGuard,
+                metrics,
+                conditions,
+                blockingExecutor,
+                this::haltOnError);
         CertificateExpiry.registerAll(context);
         Service service;
         try {
@@ -149,6 +163,30 @@ public final class ServerProcess {
                 config.site(),
                 ProcessHandle.current().pid());
         return service;
+    }
+
+    private ClusterVersion createClusterVersion() {
+        return new ClusterVersion(
+                VersionRange.SUPPORTED, directory == null ? 0 : directory.getFinalizedVersion(), version -> {
+                    if (directory != null) {
+                        storeFinalizedVersion(directory, version);
+                    }
+                    LOG.info("Using the finalized cluster_version={}", version);
+                });
+    }
+
+    private void storeFinalizedVersion(DataDirectory dataDirectory, int version) {
+        try {
+            dataDirectory.storeFinalizedVersion(version);
+        } catch (IOException e) {
+            haltOnError(e);
+        }
+    }
+
+    /** Ends a process that has found, after its start, that it cannot join the cluster. */
+    private static void exitWithError(String message) {
+        System.err.println("error: " + message);
+        exitProcess(1);
     }
 
     private Service startService(ProcessContext context) {

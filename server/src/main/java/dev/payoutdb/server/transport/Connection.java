@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.VersionAnnouncement;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.security.ProcessSubject;
@@ -29,7 +30,8 @@ import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection: preamble, TLS handshake, identity check, a hello with each end's instance ID, and then frames in both directions.
+ * One TCP connection: preamble, TLS handshake, identity check, a hello with each end's instance ID, and then frames in both directions,
+ * of which the first announces the sender's cluster version.
  *
  * <p>Timeouts count the network's ticks instead of elapsed time, so a pause of this process closes nothing. Each end
  * sends a keepalive when it has been idle, and any received byte resets the timeout, so a slow transfer survives.
@@ -64,6 +66,7 @@ final class Connection {
     /** Present if the channel is on a bulk thread, which alone uses it. */
     private @Nullable FrameCodec bulkCodec;
 
+    private int announcedFinalizedVersion = -1;
     private boolean established;
     private boolean accepted;
 
@@ -123,6 +126,7 @@ final class Connection {
         link = network.getLink(peer, lane);
         prepareWriteBuffer(Long.BYTES).writeLong(network.getInstances().getOwnInstanceId());
         addUnsentBytes(Long.BYTES);
+        announceVersionIfChanged();
         if (!accepted) {
             link.handleEstablished(this, false);
         }
@@ -165,6 +169,34 @@ final class Connection {
             network.getMetrics().recordDrop(DropReason.QUEUE_FULL);
             return;
         }
+        announceVersionIfChanged();
+        writeEnvelope(envelope, allowCompression, size);
+        network.getMetrics().recordSentMessage();
+    }
+
+    /** The announcement is never dropped, because the messages after it may be in the format of its version. */
+    private void announceVersionIfChanged() {
+        VersionAnnouncement announcement =
+                network.getVersionGuard().getClusterVersion().getAnnouncement();
+        if (announcement.getFinalized() != announcedFinalizedVersion) {
+            announcedFinalizedVersion = announcement.getFinalized();
+            Envelope envelope =
+                    Envelope.newBuilder().setVersionAnnouncement(announcement).build();
+            writeEnvelope(envelope, false, envelope.getSerializedSize() + FrameCodec.HEADER_BYTES);
+        }
+    }
+
+    private void receiveAnnouncement(String processName, VersionAnnouncement announcement) {
+        network.getVersionGuard().receiveAnnouncement(processName, announcement).ifPresent(refusal -> {
+            network.logWarning("Refused the connection with peer=%s. %s".formatted(processName, refusal));
+            // The peer learns the reason from this end's announcement.
+            announceVersionIfChanged();
+            flush();
+            close(CloseReason.REJECTED);
+        });
+    }
+
+    private void writeEnvelope(Envelope envelope, boolean allowCompression, int size) {
         if (bulkCodec != null) {
             sendFromBulkThread(bulkCodec, envelope, allowCompression, size);
             return;
@@ -173,14 +205,12 @@ final class Connection {
         int startIndex = buffer.writerIndex();
         network.getCodec().encode(envelope, allowCompression, buffer);
         addUnsentBytes(buffer.writerIndex() - startIndex);
-        network.getMetrics().recordSentMessage();
     }
 
     private void sendFromBulkThread(FrameCodec codec, Envelope envelope, boolean allowCompression, int size) {
         ticksSinceWrite = 0;
         writeBufferedFrames();
         addUnsentBytes(size);
-        network.getMetrics().recordSentMessage();
         channel.eventLoop().execute(() -> {
             try {
                 ByteBuf buffer = channel.alloc().directBuffer(allowCompression ? 0 : size);
@@ -252,6 +282,7 @@ final class Connection {
         } else if (++ticksSinceRead > (established ? READ_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS)) {
             close(CloseReason.TIMEOUT);
         } else if (established && ++ticksSinceWrite >= KEEPALIVE_TICKS) {
+            announceVersionIfChanged();
             sendKeepalive();
         }
     }
@@ -402,6 +433,10 @@ final class Connection {
                 return;
             }
             Link sourceLink = requireNonNull(link);
+            if (envelope != null && envelope.hasVersionAnnouncement()) {
+                receiveAnnouncement(sourceLink.getProcessName(), envelope.getVersionAnnouncement());
+                return;
+            }
             sourceLink.resetBackoff();
             if (envelope != null) {
                 sourceLink.recordMessage(envelope);

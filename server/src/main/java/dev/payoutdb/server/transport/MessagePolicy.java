@@ -140,8 +140,8 @@ public final class MessagePolicy {
                         Lane.CONTROL,
                         List.of(Party.COORDINATOR, Party.ROUTER),
                         List.of(Party.COORDINATOR, Party.ROUTER));
-            // A relayed message has the rule of its content.
-            case RELAY, MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
+            // A relayed message has the rule of its content. An announcement belongs to its connection.
+            case RELAY, VERSION_ANNOUNCEMENT, MESSAGE_NOT_SET -> new Rule(Lane.CONTROL, List.of(), List.of());
         };
     }
 

@@ -51,6 +51,7 @@ public final class NettyNetwork implements Network {
     private final NettyEventLoop loop;
     private final TopologySource topologySource;
     private final TlsIdentity identity;
+    private final VersionGuard versionGuard;
     private final TransportMetrics metrics;
     private final Dialer dialer;
     private final PeerInstances instances;
@@ -85,12 +86,14 @@ public final class NettyNetwork implements Network {
             NettyEventLoop loop,
             TopologySource topologySource,
             TlsIdentity identity,
+            VersionGuard versionGuard,
             MeterRegistry registry) {
         this.peerName = peerName;
         this.processName = Network.getProcessName(peerName);
         this.loop = loop;
         this.topologySource = topologySource;
         this.identity = identity;
+        this.versionGuard = versionGuard;
         this.metrics = new TransportMetrics(registry);
         this.dialer = new Dialer(loop, topologySource.getResolver());
         this.instances = new PeerInstances(loop);
@@ -432,6 +435,10 @@ public final class NettyNetwork implements Network {
 
     TlsIdentity getIdentity() {
         return identity;
+    }
+
+    VersionGuard getVersionGuard() {
+        return versionGuard;
     }
 
     FrameCodec getCodec() {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.config.TestTopologies;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.storage.kv.DamagedStoreException;
@@ -131,5 +132,28 @@ class DataDirectoryTest {
 
         Files.writeString(identityFile, identity.replace("format_version=5", "format_version=6"));
         assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("has format_version=6");
+    }
+
+    @Test
+    void keepsTheFinalizedVersionAndRefusesAnUnsupportedOrDamagedOne() throws IOException {
+        int version = VersionRange.SUPPORTED.newest();
+        try (DataDirectory directory = openDirectory(topology, "node-0-0")) {
+            assertThat(directory.getFinalizedVersion()).isZero();
+            directory.storeFinalizedVersion(version);
+            assertThat(directory.repairIdentityFile()).isEmpty();
+        }
+        try (DataDirectory directory = openDirectory(topology, "node-0-0")) {
+            assertThat(directory.getFinalizedVersion()).isEqualTo(version);
+        }
+        Path identityFile = path.resolve("identity.properties");
+        String identity = Files.readString(identityFile);
+
+        Files.writeString(identityFile, identity.replaceAll("(?<=(cluster|finalized)_version=).*", "99"));
+        assertThatThrownBy(() -> openDirectory(topology, "node-0-0"))
+                .hasMessageContainingAll("has cluster_version=99", "cannot be rolled back");
+        Files.writeString(identityFile, identity.replaceAll("(?<=(cluster|finalized)_version=).*", "2"));
+        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("supports both 2 and 3");
+        Files.writeString(identityFile, identity.replaceAll("(?<=finalized_version=).*", "99"));
+        assertThatThrownBy(() -> openDirectory(topology, "node-0-0")).hasMessageContaining("is damaged");
     }
 }

@@ -109,6 +109,7 @@ class ProviderAdaptersTest {
                         source,
                         ProcessSecrets.locate(directory.resolve("secrets"), "gateway"),
                         null,
+                        null,
                         new SimpleMeterRegistry(),
                         new Conditions(),
                         null,

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.ChunkPage;
 import dev.payoutdb.core.proto.ChunkRead;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.FetchReply;
 import dev.payoutdb.core.proto.Handover;
 import dev.payoutdb.core.proto.LogChunk;
@@ -18,8 +19,11 @@ import dev.payoutdb.core.proto.StatusQuery;
 import dev.payoutdb.core.proto.WitnessAppend;
 import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.WriteRequest;
+import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.version.ClusterVersion;
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TestTopologies;
@@ -32,6 +36,7 @@ import dev.payoutdb.server.transport.TestPeer.Received;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -92,6 +97,46 @@ class NettyNetworkTest {
         for (int id = 1; id <= 500; id++) {
             assertThat(west.waitForMessage().envelope().getRequestId()).isEqualTo(id);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WEST, "witness-east"})
+    void announcesAFinalizedVersionAheadOfTheNextMessage(String receiverName) throws Exception {
+        ClusterVersion senderVersion = new ClusterVersion(new VersionRange(6, 7), 0, _ -> {});
+        ClusterVersion receiverVersion = new ClusterVersion(new VersionRange(6, 7), 0, _ -> {});
+        TestPeer receiver = startPeer(receiverName, receiverVersion);
+        TestPeer sender = startPeer(EAST, senderVersion);
+        Envelope message =
+                Envelope.newBuilder().setFetch(Fetch.getDefaultInstance()).build();
+        sender.send(receiverName, message);
+        assertThat(receiver.waitForMessage().envelope()).isEqualTo(message);
+        assertThat(receiverVersion.getVersionInForce()).isEqualTo(6);
+
+        senderVersion.finalizeVersion(7);
+        sender.send(receiverName, message);
+
+        assertThat(receiver.waitForMessage().envelope()).isEqualTo(message);
+        assertThat(receiverVersion.getVersionInForce()).isEqualTo(7);
+    }
+
+    @Test
+    void refusesAPeerThatLacksTheFinalizedVersionAndTellsItWhy() throws Exception {
+        TestPeer finalized = startPeer(WEST, new ClusterVersion(new VersionRange(6, 7), 7, _ -> {}));
+        TestPeer old = startPeer(EAST, new ClusterVersion(new VersionRange(6, 6), 0, _ -> {}));
+
+        await().atMost(TIMEOUT).until(() -> {
+            old.send(WEST, QUERY);
+            return old.exitMessage.isDone() && finalized.countClosed("rejected") > 0;
+        });
+
+        assertThat(old.exitMessage.join()).contains("node-0-1 has finalized cluster_version=7");
+        assertThat(finalized.received).isEmpty();
+        assertThat(finalized.exitMessage).isNotDone();
+        Conditions conditions = new Conditions();
+        conditions.addSource(finalized.network.getVersionGuard()::reportRefusals);
+        assertThat(conditions.collect())
+                .extracting(condition -> condition.getCode() + " " + condition.getSubject())
+                .containsExactly("version_refused " + EAST);
     }
 
     @Test
@@ -535,6 +580,11 @@ class NettyNetworkTest {
         return startPeer(topology, peerName, locateSecrets(Network.getProcessName(peerName)));
     }
 
+    private TestPeer startPeer(String peerName, ClusterVersion clusterVersion) {
+        peers.add(new TestPeer(topology, peerName, locateSecrets(peerName), clusterVersion));
+        return peers.getLast();
+    }
+
     private TestPeer startPeer(TopologyFile file, String peerName, ProcessSecrets secrets) {
         peers.add(new TestPeer(file, peerName, secrets));
         return peers.getLast();
@@ -570,7 +620,10 @@ class NettyNetworkTest {
         Socket socket = tls.context().getSocketFactory().createSocket(plain, "localhost", plain.getPort(), true);
         new DataOutputStream(socket.getOutputStream()).writeLong(1);
         socket.getInputStream().skipNBytes(Long.BYTES);
-        assertThat(socket.getInputStream().readNBytes(FrameCodec.HEADER_BYTES)).containsOnly(0);
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        assertThat(Envelope.parseFrom(input.readNBytes(input.readInt())).hasVersionAnnouncement())
+                .isTrue();
+        assertThat(input.readNBytes(FrameCodec.HEADER_BYTES)).containsOnly(0);
         return socket;
     }
 

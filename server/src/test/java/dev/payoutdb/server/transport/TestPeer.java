@@ -3,6 +3,7 @@ package dev.payoutdb.server.transport;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.version.ClusterVersion;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.config.TopologySource;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class TestPeer implements AutoCloseable {
     final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
     final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    final CompletableFuture<String> exitMessage = new CompletableFuture<>();
     final TopologySource topologySource;
     final NettyEventLoop loop;
     final NettyNetwork network;
@@ -29,9 +31,19 @@ final class TestPeer implements AutoCloseable {
     record Received(String peer, Envelope envelope) {}
 
     TestPeer(TopologyFile topology, String peerName, ProcessSecrets secrets) {
+        this(topology, peerName, secrets, ClusterVersion.createInMemory());
+    }
+
+    TestPeer(TopologyFile topology, String peerName, ProcessSecrets secrets, ClusterVersion clusterVersion) {
         topologySource = new TopologySource(topology);
         loop = new NettyEventLoop(group.next(), task -> Thread.ofPlatform().start(task), fatalError::complete);
-        network = new NettyNetwork(peerName, loop, topologySource, new TlsIdentity(secrets), metrics);
+        network = new NettyNetwork(
+                peerName,
+                loop,
+                topologySource,
+                new TlsIdentity(secrets),
+                new VersionGuard(clusterVersion, exitMessage::complete),
+                metrics);
         loop.execute(() -> network.setReceiver((peer, envelope) -> received.add(new Received(peer, envelope))));
         topology.findProcess(peerName).map(ProcessConfig::listenAddress).ifPresent(network::listen);
     }

@@ -35,7 +35,11 @@ final class ReplicaAudit {
         Set<String> owedKeys = PayRunAudit.computeOwedKeys(listing.payouts(), history);
         for (Machine node : cluster.getNodes(shard)) {
             if (node.isRunning()) {
-                ShardState state = new ShardState(node.getStore().copyVisible(), ClusterConfig.CLUSTER_ID, shard);
+                ShardState state = new ShardState(
+                        node.getStore().copyVisible(),
+                        ClusterConfig.CLUSTER_ID,
+                        shard,
+                        node.getClusterVersion().getSupported().newest());
                 verify(
                         state.getApplied().getPosition() == history.getCommittedPosition()
                                 && history.isCommitted(state.getApplied())

@@ -11,6 +11,8 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import dev.payoutdb.core.version.ClusterVersion;
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.coordinator.Coordinator;
 import dev.payoutdb.server.gateway.Gateway;
 import dev.payoutdb.server.node.Node;
@@ -59,6 +61,9 @@ public final class Machine {
     private SimulatedKeyValueStore store;
     private SimulatedEventLoop loop;
     private ClusterRecords clusterRecords = ClusterRecords.getDefaultInstance();
+    private VersionRange installedBuild = VersionRange.SUPPORTED;
+    private ClusterVersion clusterVersion = ClusterVersion.createInMemory();
+    private int storedFinalizedVersion;
     private @Nullable Topology ownTopology;
     private int diskGeneration;
     private String location;
@@ -81,7 +86,8 @@ public final class Machine {
             SimulatedDisk disk,
             SimulatedKeyValueStore store,
             SimulatedEnsemble.@Nullable State member,
-            ClusterRecords clusterRecords) {}
+            ClusterRecords clusterRecords,
+            int finalizedVersion) {}
 
     Machine(SimulatedCluster cluster, World world, ProcessSpec spec, String processName, long maxBlockingNanos) {
         this.processName = processName;
@@ -108,6 +114,16 @@ public final class Machine {
     /** Gives this machine a topology file of its own, or the cluster's if {@code topology} is null. */
     public void setTopology(@Nullable Topology topology) {
         ownTopology = topology;
+    }
+
+    /** Installs a build that supports {@code versions}. A running process keeps its own. */
+    public void installBuild(VersionRange versions) {
+        installedBuild = versions;
+    }
+
+    /** Returns that of the running process, or of the last one. */
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
     }
 
     /** Makes this machine a clone of {@code original}, with its disk, its host name and its configured addresses. */
@@ -204,6 +220,11 @@ public final class Machine {
         if (isRunning()) {
             return;
         }
+        if (storedFinalizedVersion > installedBuild.newest()) {
+            world.trace().countPath("upgrade.directory-refused");
+            restartPending = false;
+            return;
+        }
         world.trace().write(Trace.Level.EVENTS, "*** start", spec.name());
         supervisorRestart.cancel();
         stopping = false;
@@ -255,7 +276,8 @@ public final class Machine {
                 disk.copyDurable(),
                 store.copyDurable(),
                 spec.kind() == ProcessKind.COORDINATOR ? cluster.getEnsemble().getState(spec.name()) : null,
-                clusterRecords);
+                clusterRecords,
+                storedFinalizedVersion);
     }
 
     /** Kills the process, and gives it the old disk {@code image}. */
@@ -271,7 +293,8 @@ public final class Machine {
                 new SimulatedDisk(world.random(), storageFaults),
                 new SimulatedKeyValueStore(world.random(), storageFaults),
                 null,
-                ClusterRecords.getDefaultInstance()));
+                ClusterRecords.getDefaultInstance(),
+                0));
     }
 
     /** Kills the process, and gives it the disk with which it would join a new cluster. */
@@ -369,6 +392,7 @@ public final class Machine {
         setForeign(false);
         disk = image.disk().copyDurable();
         store = image.store().copyDurable();
+        storedFinalizedVersion = image.finalizedVersion();
         if (spec.kind() == ProcessKind.COORDINATOR) {
             clusterRecords = image.clusterRecords();
             cluster.getEnsemble().setState(spec.name(), image.member());
@@ -390,14 +414,20 @@ public final class Machine {
 
     private void startProcess() {
         metrics = new CompositeMeterRegistry();
+        conditions = new Conditions();
+        clusterVersion = new ClusterVersion(
+                installedBuild,
+                storedFinalizedVersion,
+                version -> storedFinalizedVersion = spec.kind() == ProcessKind.ROUTER ? 0 : version);
         Environment environment = new Environment(
                 processName,
                 loop,
-                cluster.getNetwork().connect(spec.name(), loop),
+                cluster.getNetwork().connect(spec.name(), loop, clusterVersion, this::exitForVersion),
                 world.random().split(),
                 this::getTopology,
-                metrics);
-        conditions = environment.conditions();
+                metrics,
+                conditions,
+                clusterVersion);
         switch (spec.kind()) {
             case NODE -> {
                 LogStore logStore = openObservedJournal();
@@ -442,6 +472,11 @@ public final class Machine {
                                 records -> clusterRecords = records)
                         .start();
         }
+    }
+
+    private void exitForVersion() {
+        world.trace().countPath("upgrade.process-refused");
+        crash();
     }
 
     private LogStore openJournal() {

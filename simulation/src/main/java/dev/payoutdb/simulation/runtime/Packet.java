@@ -1,9 +1,23 @@
 package dev.payoutdb.simulation.runtime;
 
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.VersionAnnouncement;
+import org.jspecify.annotations.Nullable;
 
-/** One envelope on its way between two processes. */
-public record Packet(String source, String destination, Envelope envelope) {
+/**
+ * One envelope on its way between two processes.
+ *
+ * @param announcement the sender's latest on the connection, or null for a packet that no process has sent
+ */
+public record Packet(
+        String source,
+        String destination,
+        Envelope envelope,
+        @Nullable VersionAnnouncement announcement) {
+    public Packet(String source, String destination, Envelope envelope) {
+        this(source, destination, envelope, null);
+    }
+
     public Envelope.MessageCase getKind() {
         return envelope.getMessageCase();
     }

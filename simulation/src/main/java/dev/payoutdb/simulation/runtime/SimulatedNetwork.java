@@ -2,8 +2,10 @@ package dev.payoutdb.simulation.runtime;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.proto.Envelope;
+import dev.payoutdb.core.proto.VersionAnnouncement;
 import dev.payoutdb.core.runtime.Cancellable;
 import dev.payoutdb.core.runtime.Network;
+import dev.payoutdb.core.version.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,8 +60,13 @@ public final class SimulatedNetwork {
 
     /** Returns the network of a new incarnation of {@code name}, which replaces the previous one. */
     public Network connect(String name, SimulatedEventLoop loop) {
+        return connect(name, loop, ClusterVersion.createInMemory(), () -> {});
+    }
+
+    /** {@code exitHandler} ends the process if it has started in a cluster whose version it lacks. */
+    public Network connect(String name, SimulatedEventLoop loop, ClusterVersion clusterVersion, Runnable exitHandler) {
         Host host = getHost(name);
-        host.endpoint = new Endpoint(name, loop);
+        host.endpoint = new Endpoint(name, loop, clusterVersion, exitHandler);
         return host.endpoint;
     }
 
@@ -222,17 +229,22 @@ public final class SimulatedNetwork {
     private final class Endpoint implements Network {
         private final String name;
         private final SimulatedEventLoop loop;
+        private final ClusterVersion clusterVersion;
+        private final Runnable exitHandler;
         private Receiver receiver = (_, _) -> {};
         private @Nullable Consumer<String> exitListener;
 
-        Endpoint(String name, SimulatedEventLoop loop) {
+        Endpoint(String name, SimulatedEventLoop loop, ClusterVersion clusterVersion, Runnable exitHandler) {
+            this.clusterVersion = clusterVersion;
+            this.exitHandler = exitHandler;
             this.name = name;
             this.loop = loop;
         }
 
         @Override
         public void send(String peer, Envelope envelope) {
-            Packet packet = new Packet(name, getHost(name).resolveHost(peer), envelope);
+            Packet packet =
+                    new Packet(name, getHost(name).resolveHost(peer), envelope, clusterVersion.getAnnouncement());
             if (world.trace().isEnabled(Trace.Level.MESSAGES)) {
                 world.trace().write(Trace.Level.MESSAGES, name, "->", peer, envelope);
             }
@@ -259,7 +271,37 @@ public final class SimulatedNetwork {
             String peer = getHost(packet.source()).processName;
             // The transport refuses a second process under one name.
             if (getHost(name).resolveHost(peer).equals(packet.source())) {
-                loop.runTask(() -> receiver.receive(peer, packet.envelope()));
+                loop.runTask(() -> receivePacket(peer, packet));
+            }
+        }
+
+        private void receivePacket(String peer, Packet packet) {
+            VersionAnnouncement announcement = packet.announcement();
+            switch (announcement == null
+                    ? ClusterVersion.Verdict.ACCEPT
+                    : clusterVersion.receiveAnnouncement(announcement)) {
+                case ACCEPT -> {
+                    if (!packet.envelope().hasVersionAnnouncement()) {
+                        receiver.receive(peer, packet.envelope());
+                    }
+                }
+                case REFUSE -> refusePeer(packet);
+                case EXIT -> exitHandler.run();
+            }
+        }
+
+        /** A refused peer gets this end's announcement, unless its packet is that reply. */
+        private void refusePeer(Packet packet) {
+            world.trace().countPath("upgrade.peer-refused");
+            if (!packet.envelope().hasVersionAnnouncement()) {
+                VersionAnnouncement announcement = clusterVersion.getAnnouncement();
+                route(new Packet(
+                        name,
+                        packet.source(),
+                        Envelope.newBuilder()
+                                .setVersionAnnouncement(announcement)
+                                .build(),
+                        announcement));
             }
         }
     }

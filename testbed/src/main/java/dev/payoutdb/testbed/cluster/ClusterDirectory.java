@@ -70,6 +70,11 @@ public final class ClusterDirectory {
         return getConfigFile("throttle-" + name + ".json");
     }
 
+    /** Returns the link to the classes that replace this build's in the process {@code name}. It usually does not exist. */
+    Path getPatchLink(String name) {
+        return getConfigFile(name + ".patch");
+    }
+
     Path getAgentJarFile() {
         return getConfigFile("fsync-delay-agent.jar");
     }

@@ -50,7 +50,8 @@ final class LaunchCommands {
         for (String options : getMatchingValues(spec.jvmOptions(), process.name())) {
             Splitter.on(' ').omitEmptyStrings().split(options).forEach(jvmOptions::add);
         }
-        command.addAll(createJavaCommand(jvmOptions));
+        Path patchLink = directory.getPatchLink(process.name());
+        command.addAll(createJavaCommand(jvmOptions, Files.exists(patchLink) ? patchLink + File.pathSeparator : ""));
         command.addAll(getMainArguments(process));
         ProcessBuilder builder = createBuilder(command, process.logFile()).redirectInput(new File("/dev/null"));
         builder.environment().putAll(JvmOptions.ENVIRONMENT);
@@ -59,7 +60,7 @@ final class LaunchCommands {
 
     ProcessBuilder createWatchdogBuilder(boolean temporary) {
         List<String> command = createSessionPrefix();
-        command.addAll(createJavaCommand(WATCHDOG_JVM_OPTIONS));
+        command.addAll(createJavaCommand(WATCHDOG_JVM_OPTIONS, ""));
         command.addAll(
                 List.of(ClusterWatchdog.class.getName(), directory.getRoot().toString(), Boolean.toString(temporary)));
         return createBuilder(command, directory.getLogFile("watchdog"));
@@ -125,17 +126,18 @@ final class LaunchCommands {
         return new ArrayList<>(Files.isExecutable(setsid) ? List.of(setsid.toString()) : List.of());
     }
 
-    private static List<String> createJavaCommand(List<String> jvmOptions) {
+    private static List<String> createJavaCommand(List<String> jvmOptions, String classPathPrefix) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ClassArchive.getJvmOptions());
         command.addAll(jvmOptions);
         command.add("-cp");
-        command.add(Splitter.on(File.pathSeparator)
-                .omitEmptyStrings()
-                .splitToStream(System.getProperty("java.class.path"))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator)));
+        command.add(classPathPrefix
+                + Splitter.on(File.pathSeparator)
+                        .omitEmptyStrings()
+                        .splitToStream(System.getProperty("java.class.path"))
+                        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                        .collect(Collectors.joining(File.pathSeparator)));
         return command;
     }
 

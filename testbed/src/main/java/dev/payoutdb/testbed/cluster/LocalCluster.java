@@ -12,6 +12,7 @@ import dev.payoutdb.testbed.proxy.NetworkFaults.ReplicationLimit;
 import dev.payoutdb.testbed.proxy.NetworkFaults.SlowLink;
 import dev.payoutdb.testbed.proxy.ReplicationScope;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole deployment on this machine: real processes in three simulated sites, behind the fault proxy.
@@ -160,6 +162,16 @@ public final class LocalCluster implements AutoCloseable {
         network.updateFaults(faults -> faults.markAlive(names));
         supervisor.launch(names);
         supervisor.awaitHealthy(names);
+    }
+
+    /** From their next start, the processes prefer the classes in {@code classDirectory} to this build's. Null ends that. */
+    public void installPatch(@Nullable Path classDirectory, String... targets) throws IOException {
+        for (String name : resolveTargets(targets)) {
+            Files.deleteIfExists(directory.getPatchLink(name));
+            if (classDirectory != null) {
+                Files.createSymbolicLink(directory.getPatchLink(name), classDirectory.toAbsolutePath());
+            }
+        }
     }
 
     /** Silently blocks the traffic between two targets, in addition to earlier partitions. */

@@ -87,6 +87,24 @@ abstract class OperatorCases {
     }
 
     @Test
+    void finalizesOnlyAClusterVersionThatEveryProcessSupports() {
+        JsonNode upgrade = api.auditor.getJson("/v1/upgrade");
+        int version = upgrade.get("newest_version").asInt();
+        assertThat(upgrade.findValues("cluster_version")).hasSizeGreaterThan(20);
+
+        operator.post("/v1/upgrade/finalize", REASON).expectProblem(400, "invalid_request");
+        for (long otherVersion : List.of(version + 1L, version - 2L, version + (1L << 32))) {
+            operator.post("/v1/upgrade/finalize", Map.of("cluster_version", otherVersion, "reason", "Tested"))
+                    .expectProblem(409, "precondition_failed");
+        }
+        assertThat(operator.post("/v1/upgrade/finalize", Map.of("cluster_version", version, "reason", "Tested"))
+                        .expectStatus(200)
+                        .get("cluster_version")
+                        .asInt())
+                .isEqualTo(version);
+    }
+
+    @Test
     void pinsAPrimaryAndShowsWhoAndWhy() {
         operator.post("/v1/shards/0/pin", Map.of()).expectProblem(400, "invalid_request");
         assertThat(operator.post("/v1/shards/0/pin", REASON)

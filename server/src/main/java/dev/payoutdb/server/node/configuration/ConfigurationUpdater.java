@@ -51,6 +51,7 @@ public final class ConfigurationUpdater {
     private final String witnessGroup;
     private final long forcedEpoch;
     private final BankIdentityUpdater identityUpdater;
+    private final RulesVersionUpdater rulesUpdater;
     private final BiConsumer<String, BankAvailability> onAvailability;
     private final Map<String, ConfigurationReport> gatewayReports = new TreeMap<>();
     private Runnable onFirstConfiguration = () -> {};
@@ -68,6 +69,7 @@ public final class ConfigurationUpdater {
             BiConsumer<String, BankAvailability> onAvailability) {
         this.onAvailability = onAvailability;
         identityUpdater = new BankIdentityUpdater(context.getState(), commitLog);
+        rulesUpdater = new RulesVersionUpdater(context, commitLog);
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -108,6 +110,7 @@ public final class ConfigurationUpdater {
     /** Only answers to the same poll are combined, so that equal mistakes at different times form no majority. */
     private void pollFiles() {
         scope.schedule(getConfiguration().isEmpty() ? FIRST_POLL_INTERVAL_MS : POLL_INTERVAL_MS, this::pollFiles);
+        rulesUpdater.appendChangeIfFinalized();
         long pollNumber = ++pollCount;
         Map<String, ConfigurationReport> witnessReports = new TreeMap<>();
         for (String witness : context.getWitnesses(witnessGroup)) {

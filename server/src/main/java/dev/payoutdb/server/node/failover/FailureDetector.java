@@ -16,7 +16,6 @@ import dev.payoutdb.core.proto.ShardRecord;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.Ancestry;
 import dev.payoutdb.server.protocol.FailureTimeouts;
 import dev.payoutdb.server.protocol.LogSummaries;
@@ -551,7 +550,7 @@ public final class FailureDetector {
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
                 .setTrigger(plan.trigger())
-                .setRulesVersion(ShardState.RULES_VERSION)
+                .setRulesVersion(context.environment().clusterVersion().getVersionInForce())
                 .setHistory(context.historyGuard().proposeHistory())
                 .setOldPrimary(
                         survey.getHighestPromise().getEpoch() > 0

@@ -27,6 +27,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
+import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.server.node.state.ledger.LedgerBook;
 import dev.payoutdb.server.node.state.ledger.SalvageTable;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
@@ -56,8 +57,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The applied state of one shard. Code outside this package and its subpackages only reads it. */
 public final class ShardState implements StateView {
-    /** The {@code rules_version} of the epochs that this release starts. */
-    public static final int RULES_VERSION = 6;
+    /** The newest {@code rules_version} that this release implements. */
+    public static final int RULES_VERSION = VersionRange.SUPPORTED.newest();
 
     private static final String MISSING_PAYOUT = "An index or a record names a payout that the state lacks";
     private static final int REPORTED_CONFLICT_COUNT = 5;
@@ -65,6 +66,7 @@ public final class ShardState implements StateView {
     private final KeyValueStore store;
     private final String clusterId;
     private final int shard;
+    private final int newestRulesVersion;
     private final List<StateListener> listeners = new ArrayList<>();
     private final List<RowListener> rowListeners = new ArrayList<>();
     private boolean reloading;
@@ -78,6 +80,11 @@ public final class ShardState implements StateView {
     public NavigableMap<Long, StoredBatch> openBatches;
 
     public ShardState(KeyValueStore store, String clusterId, int shard) {
+        this(store, clusterId, shard, RULES_VERSION);
+    }
+
+    public ShardState(KeyValueStore store, String clusterId, int shard, int newestRulesVersion) {
+        this.newestRulesVersion = newestRulesVersion;
         this.store = store;
         this.clusterId = clusterId;
         this.shard = shard;
@@ -128,12 +135,12 @@ public final class ShardState implements StateView {
     }
 
     /** Throws if a later release has selected {@code rulesVersion}. Applying its records with other rules would silently diverge. */
-    public static void checkRulesVersion(int rulesVersion) {
+    public void checkRulesVersion(int rulesVersion) {
         checkState(
-                Integer.compareUnsigned(rulesVersion, RULES_VERSION) <= 0,
+                Integer.compareUnsigned(rulesVersion, newestRulesVersion) <= 0,
                 "The shard has rules_version=%s, and this release implements only versions up to %s. Upgrade this node.",
                 Integer.toUnsignedString(rulesVersion),
-                RULES_VERSION);
+                newestRulesVersion);
     }
 
     private void load() {

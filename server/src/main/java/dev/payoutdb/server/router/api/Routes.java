@@ -10,6 +10,7 @@ import dev.payoutdb.core.runtime.Environment;
 import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.health.HealthEndpoint;
 import dev.payoutdb.server.router.api.health.HealthMonitor;
+import dev.payoutdb.server.router.api.health.UpgradeEndpoints;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Exchange.Continuation;
 import dev.payoutdb.server.router.api.http.JsonValues;
@@ -107,6 +108,7 @@ final class Routes {
                 LIMIT);
         table.addClusterRoutes(new ClusterEndpoints(environment, client));
         table.addGet("/v1/health", OPERATOR_READ, new HealthEndpoint(environment, health)::getHealth);
+        table.addUpgradeRoutes(new UpgradeEndpoints(environment, health));
         table.addGet("/", PUBLIC, files::redirectToConsole);
         table.addReceiptRoutes(new ReceiptEndpoints(client));
         table.addGet(
@@ -338,6 +340,11 @@ final class Routes {
                 exchange -> endpoints.declareSite(exchange, false));
         addGet("/v1/router-statistics", OPERATOR_READ, endpoints::getRouterStatistics);
         addGet("/v1/credential", Access.AUTHENTICATED, endpoints::getCredential);
+    }
+
+    private void addUpgradeRoutes(UpgradeEndpoints endpoints) {
+        addGet("/v1/upgrade", OPERATOR_READ, endpoints::getStatus);
+        addPost("/v1/upgrade/finalize", OPERATOR_WRITE, endpoints::finalizeUpgrade);
     }
 
     private void addGet(String path, Access access, Continuation<Exchange> handler, String... queryParameters) {

@@ -64,7 +64,15 @@ public final class StateMachine {
         this.environment = environment;
         this.store = store;
         this.log = log;
-        state = new ShardState(store, environment.getTopology().getClusterId(), shard);
+        state = new ShardState(
+                store,
+                environment.getTopology().getClusterId(),
+                shard,
+                environment.clusterVersion().getSupported().newest());
+        if (state.getHeader().getRulesVersion() > environment.clusterVersion().getVersionInForce()) {
+            // The state is from a backup, which was taken after the finalization.
+            environment.clusterVersion().finalizeVersion(state.getHeader().getRulesVersion());
+        }
         pauseAge = new ValueAge<>(environment.loop());
         pauseAge.observeValue(state.getHeader().getLastPause(), 0);
 

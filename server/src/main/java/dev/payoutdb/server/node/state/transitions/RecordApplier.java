@@ -97,7 +97,7 @@ public final class RecordApplier {
         return true;
     }
 
-    /** An epoch start selects the rules for itself and its epoch. The version never decreases. */
+    /** An epoch start or a version change selects the rules from its position on. The version never decreases. */
     private boolean applyEntry(ParsedChunk.Entry entry, int epochId, RecordStamp stamp) {
         int rulesVersion = rows.getHeader().getRulesVersion();
         switch (entry) {
@@ -113,7 +113,7 @@ public final class RecordApplier {
             case ParsedChunk.Payout payout -> applyPayout(payout.row(), stamp);
             case ParsedChunk.Other(LogRecord record, ByteString body) -> {
                 int startVersion = record.getEpochStart().getRulesVersion();
-                ShardState.checkRulesVersion(startVersion);
+                state.checkRulesVersion(startVersion);
                 return isLegacy(Math.max(rulesVersion, startVersion))
                         ? legacy.applyRecord(record, () -> body, stamp)
                         : applyRecord(record, body, epochId, stamp);
@@ -177,6 +177,10 @@ public final class RecordApplier {
             case PAY_RUN_CLOSURE -> state.getPayRuns().applyClosure(record.getPayRunClosure());
             case HOME_UPDATE -> state.getHomeTable().applyUpdate(record.getHomeUpdate());
             case MANIFEST_UPDATE -> state.getManifests().applyUpdate(record.getManifestUpdate());
+            case VERSION_CHANGE -> {
+                state.checkRulesVersion(record.getVersionChange().getRulesVersion());
+                legacy.applyRulesVersion(record.getVersionChange().getRulesVersion(), stamp);
+            }
             case KIND_NOT_SET ->
                 throw new IllegalStateException(
                         "The record at position=%d is from a newer release".formatted(stamp.position()));

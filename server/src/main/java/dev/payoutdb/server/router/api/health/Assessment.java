@@ -66,6 +66,7 @@ record Assessment(
         LinkRules.checkLinks(processes, sink);
         new RedundancyRules(processes, sink).checkShards(shards);
         PropertyRules.checkAgreement(processes, sink);
+        new UpgradeStatus(processes, shards).reportConditions(sink);
         MachineRules.checkClocks(processes, sink);
         MachineRules.checkPlacement(processes, sink);
         List<MergedCondition> conditions = subjects.entrySet().stream()

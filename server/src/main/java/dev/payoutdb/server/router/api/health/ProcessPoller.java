@@ -96,6 +96,7 @@ final class ProcessPoller {
                 .addAllConditions(environment.conditions().collect())
                 .setPropertiesHash(properties.hash())
                 .setVersion(Release.VERSION)
+                .setClusterVersion(environment.clusterVersion().getAnnouncement())
                 .setWallTimeMs(environment.loop().currentTimeMillis())
                 .setApiUrl(apiUrl)
                 .build();

@@ -61,9 +61,7 @@ class ProcessPollerTest {
                 pollers.put(spec.name(), new ProcessPoller(environment, ""));
                 environment.network().setReceiver(pollers.get(spec.name())::receiveReport);
             } else {
-                environment
-                        .network()
-                        .setReceiver(new HealthResponder(environment.network(), loop, environment.conditions(), ""));
+                environment.network().setReceiver(new HealthResponder(environment, ""));
             }
         }
     }

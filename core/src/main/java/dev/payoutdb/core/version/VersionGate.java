@@ -1,0 +1,25 @@
+package dev.payoutdb.core.version;
+
+/**
+ * The changes that the previous release cannot read. Code makes such a change only if its gate is open. A gate serves
+ * one upgrade, and {@code ArchitectureTest} makes the next release delete it. See docs/contributing.md.
+ */
+public enum VersionGate {
+    ;
+
+    private final int version;
+
+    @SuppressWarnings("UnusedMethod") // A release that supports one version has no gate.
+    VersionGate(int version) {
+        this.version = version;
+    }
+
+    public int getVersion() {
+        return version;
+    }
+
+    /** {@code versionInForce} is the shard's applied rules version for records and rows, and otherwise the cluster version. */
+    public boolean isOpen(int versionInForce) {
+        return versionInForce >= version;
+    }
+}

@@ -1,0 +1,127 @@
+package dev.payoutdb.simulation.scenarios;
+
+import static dev.payoutdb.simulation.faults.RollingUpgrade.NEXT_BUILD;
+import static dev.payoutdb.simulation.faults.RollingUpgrade.NEXT_VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.core.version.VersionRange;
+import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import java.util.List;
+
+/** The cluster version changes only by a finalization, and a shard's rules only at a record. */
+class RollingUpgradeTest extends ForcedScenario {
+    private static final int OLD_VERSION = NEXT_VERSION - 1;
+
+    @SeededTest
+    void keepsTheRulesWhenANewBuildIsPromoted(long seed) {
+        start(seed);
+        standby.installBuild(NEXT_BUILD);
+        restart(standby);
+        writePayout();
+        cluster.runFor(OBSERVATION_MS);
+
+        awaitPromotionAfter(firstPrimary::crash);
+        firstPrimary.start();
+        awaitReceipts(writePayouts(3));
+
+        assertThat(cluster.getPrimary(0)).isEqualTo(standby);
+        assertThat(listRulesVersions()).containsOnly(OLD_VERSION);
+    }
+
+    @SeededTest
+    void changesTheRulesOnlyWhenTheRecordCommits(long seed) {
+        startNextBuild(seed);
+        PacketFilter heldAppends = network.holdPackets(matchNewAppends(LogRecord.KindCase.VERSION_CHANGE));
+
+        finalizeVersion();
+        awaitMatch(heldAppends);
+        assertThat(listRulesVersions()).containsOnly(OLD_VERSION);
+        heldAppends.remove();
+
+        awaitNextRules();
+        awaitReceipts(writePayouts(3));
+    }
+
+    @SeededTest
+    void completesTheFinalizationFromOneDiskAfterAPowerCut(long seed) {
+        startNextBuild(seed);
+        finalizeVersion();
+        runUntil(
+                "one disk has the version",
+                () -> cluster.getMachines().stream()
+                        .anyMatch(machine -> machine.copyDisk().finalizedVersion() == NEXT_VERSION));
+
+        cluster.getMachines().forEach(Machine::cutPower);
+        cluster.healAll();
+
+        awaitNextRules();
+    }
+
+    @SeededTest
+    void refusesAnOldBuildOnItsOwnDiskAndOnAnEmptyOne(long seed) {
+        startNextBuild(seed);
+        finalizeVersion();
+        awaitNextRules();
+
+        eastReplica.installBuild(VersionRange.SUPPORTED);
+        restart(eastReplica);
+        assertThat(eastReplica.isRunning()).isFalse();
+        eastReplica.destroy();
+        eastReplica.start();
+        runUntil("the old build exits", () -> !eastReplica.isRunning());
+
+        assertThat(countPath("upgrade.process-refused")).isEqualTo(1);
+        eastReplica.installBuild(NEXT_BUILD);
+    }
+
+    @SeededTest
+    void takesTheVersionOfARestoredBackup(long seed) {
+        startNextBuild(seed);
+        finalizeVersion();
+        awaitNextRules();
+        cluster.runFor(OBSERVATION_MS);
+        ShardBackup backup = ShardBackup.create(firstPrimary);
+        cluster.getMachines().stream()
+                .filter(machine -> List.of(ProcessKind.GATEWAY, ProcessKind.ROUTER)
+                        .contains(machine.getSpec().kind()))
+                .forEach(Machine::destroy);
+
+        ShardBackup.restoreCluster(cluster, List.of(backup));
+        awaitPromotionAfter(cluster::healAll);
+
+        runUntil(
+                "every process has the version",
+                () -> cluster.getMachines().stream()
+                        .allMatch(machine -> machine.getClusterVersion().getVersionInForce() == NEXT_VERSION));
+        confirmAndSignOff();
+    }
+
+    private void startNextBuild(long seed) {
+        createCluster(seed, new ClusterConfig());
+        cluster.getMachines().forEach(machine -> machine.installBuild(NEXT_BUILD));
+        cluster.healAll();
+        awaitReceipts(List.of(writePayout()));
+        cluster.runFor(OBSERVATION_MS);
+    }
+
+    private void finalizeVersion() {
+        getMachine("router-east").getClusterVersion().finalizeVersion(NEXT_VERSION);
+    }
+
+    private void awaitNextRules() {
+        runUntil(
+                "every node has the next rules",
+                () -> listRulesVersions().stream().allMatch(version -> version == NEXT_VERSION));
+    }
+
+    private List<Integer> listRulesVersions() {
+        return cluster.getNodes(0).stream()
+                .map(node -> node.getNode().getState().getHeader().getRulesVersion())
+                .toList();
+    }
+}
