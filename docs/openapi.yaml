@@ -1780,6 +1780,7 @@ components:
         routing_number: {type: string, maxLength: 64, description: Required unless account_number is an IBAN.}
         account_number: {type: string, minLength: 1, maxLength: 64, description: 'Masked in replies, as in `****6789`.'}
         holder_name: {type: string, minLength: 1, maxLength: 255}
+        account_type: {type: string, enum: [checking, savings], description: 'The default is `checking`, which replies omit.'}
     PayoutRequest:
       description: Two requests are the same when all fields are equal. Null is the same as absent.
       type: object

@@ -113,7 +113,7 @@ export function openEvidenceDialog(payout) {
         destination
           ? createUserLines(
               destination.holder_name,
-              `${destination.routing_number ?? ''} ${destination.account_number}`,
+              `${destination.routing_number ?? ''} ${destination.account_number} ${destination.account_type ?? ''}`.trimEnd(),
             )
           : 'unknown',
       ],

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.Destination;
+import dev.payoutdb.client.model.GapLedger;
+import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.Shard;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
@@ -12,6 +14,7 @@ import dev.payoutdb.testbed.cluster.LocalCluster;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -66,5 +69,36 @@ abstract class AbstractCommandTest {
                         Stream.of(arguments),
                         Stream.of("--dir", cluster.getDirectory().toString()))
                 .toArray(String[]::new));
+    }
+
+    Payout awaitPayout(String key, Predicate<Payout> condition) {
+        return await().atMost(TIMEOUT)
+                .until(
+                        () -> client.openSession()
+                                .withMaxStaleness(Duration.ZERO)
+                                .findPayout(key),
+                        found -> found.filter(condition).isPresent())
+                .orElseThrow();
+    }
+
+    /** Restores a cluster of one shard whose sites are destroyed, and resumes its payments. */
+    void restoreBackup(Path backup) {
+        runCommand(0, "restore", backup.toString());
+        cluster.start("east", "west", "central");
+        List<GapLedger> ledgers = await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> client.createOperatorClient().listLedgers(null).stream()
+                                .filter(ledger -> ledger.forced() != null)
+                                .toList(),
+                        found -> !found.isEmpty());
+        for (GapLedger ledger : ledgers) {
+            runCommand(0, "ledger", "confirm-fence", ledger.id(), "--reason", "all gateways are destroyed", "--yes");
+            await().atMost(TIMEOUT)
+                    .until(() -> runCommand("ledger", "sign-off", ledger.id(), "--reason", "reviewed")
+                                    .exitCode()
+                            == 0);
+        }
+        runCommand(0, "outbox", "resume", "--all", "--reason", "no order was lost");
     }
 }

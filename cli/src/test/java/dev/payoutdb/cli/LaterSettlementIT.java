@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.payoutdb.cli.support.ExitCodes;
-import dev.payoutdb.client.model.GapLedger;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.PayoutState;
@@ -13,10 +12,8 @@ import dev.payoutdb.testbed.cluster.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** The bank accepts each payout, and settles it when the test shortens its delay. */
@@ -109,35 +106,5 @@ class LaterSettlementIT extends AbstractCommandTest {
     private void submitPayout(String key) {
         client.openSession().submitPayout(new PayoutRequest(key, key, 100, "USD", DESTINATION));
         awaitPayout(key, payout -> payout.state() == PayoutState.SUBMITTED);
-    }
-
-    private Payout awaitPayout(String key, Predicate<Payout> condition) {
-        return await().atMost(TIMEOUT)
-                .until(
-                        () -> client.openSession()
-                                .withMaxStaleness(Duration.ZERO)
-                                .findPayout(key),
-                        found -> found.filter(condition).isPresent())
-                .orElseThrow();
-    }
-
-    private void restoreBackup(Path backup) {
-        runCommand(0, "restore", backup.toString());
-        cluster.start("east", "west", "central");
-        List<GapLedger> ledgers = await().atMost(TIMEOUT)
-                .ignoreExceptions()
-                .until(
-                        () -> client.createOperatorClient().listLedgers(null).stream()
-                                .filter(ledger -> ledger.forced() != null)
-                                .toList(),
-                        found -> !found.isEmpty());
-        for (GapLedger ledger : ledgers) {
-            runCommand(0, "ledger", "confirm-fence", ledger.id(), "--reason", "all gateways are destroyed", "--yes");
-            await().atMost(TIMEOUT)
-                    .until(() -> runCommand("ledger", "sign-off", ledger.id(), "--reason", "reviewed")
-                                    .exitCode()
-                            == 0);
-        }
-        runCommand(0, "outbox", "resume", "--all", "--reason", "no order was lost");
     }
 }

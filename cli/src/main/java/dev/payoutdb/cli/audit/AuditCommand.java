@@ -17,6 +17,7 @@ import dev.payoutdb.cli.support.TimeRangeOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.TimeRange;
+import dev.payoutdb.core.payout.NachaLimits;
 import dev.payoutdb.core.text.CsvCells;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,8 @@ import picocli.CommandLine.Option;
         description =
                 "Balance the payouts against the provider's log, for each currency. Exits with 4 if they differ, or if a payout needs an operator.")
 public final class AuditCommand extends OperatorCommand {
+    private static final String FILE_OPTION_SUFFIX = "_file";
+
     @Option(
             names = "--provider-url",
             paramLabel = "U",
@@ -58,6 +61,12 @@ public final class AuditCommand extends OperatorCommand {
             paramLabel = "NAME",
             description = "The bank adapter that reads the providers. Default: ${DEFAULT-VALUE}.")
     private String adapterName = BankReader.DEFAULT_ADAPTER;
+
+    @Option(
+            names = "--adapter-option",
+            paramLabel = "NAME=VALUE",
+            description = "As in provider.options. With NAME_file, the value is read from that file. Repeatable.")
+    private Map<String, String> adapterOptions = new LinkedHashMap<>();
 
     @Option(
             names = "--retired-provider",
@@ -170,12 +179,31 @@ public final class AuditCommand extends OperatorCommand {
         }
     }
 
+    private Map<String, String> readAdapterOptions() throws IOException {
+        Map<String, String> values = new LinkedHashMap<>();
+        for (Map.Entry<String, String> option : adapterOptions.entrySet()) {
+            String name = option.getKey();
+            if (name.endsWith(FILE_OPTION_SUFFIX)) {
+                values.put(
+                        name.substring(0, name.length() - FILE_OPTION_SUFFIX.length()),
+                        Files.readString(Path.of(option.getValue())).strip());
+            } else {
+                values.put(name, option.getValue());
+            }
+        }
+        return values;
+    }
+
     /** Returns the readers of the current bank and the retired ones, which {@code closer} closes. */
     private List<BankReader> openBanks(Closer closer, Terminal terminal) throws IOException {
         List<Map.Entry<URI, String>> tokensByUrl = new ArrayList<>();
         if (providerUrl != null) {
             tokensByUrl.add(Map.entry(
-                    providerUrl, readToken(providerTokenFile, "--provider-token-file", "PAYOUTDB_PROVIDER_TOKEN")));
+                    providerUrl,
+                    // This adapter reads only its archive, and never connects to the bank.
+                    adapterName.equals(NachaLimits.ADAPTER_NAME)
+                            ? ""
+                            : readToken(providerTokenFile, "--provider-token-file", "PAYOUTDB_PROVIDER_TOKEN")));
         } else {
             LocalClusterAccess cluster = readClusterFile();
             checkUsage(cluster != null, "--url needs --provider-url");
@@ -187,6 +215,7 @@ public final class AuditCommand extends OperatorCommand {
         }
         BankReader.Options options = new BankReader.Options(
                 adapterName,
+                readAdapterOptions(),
                 providerCaFile == null ? "" : Files.readString(providerCaFile),
                 getRetryTimeout(),
                 createFailureListener(),

@@ -34,6 +34,7 @@ public final class BankReader implements AutoCloseable {
     /** {@code authoritiesPem} is empty for the JDK's trust store. */
     public record Options(
             String adapterName,
+            Map<String, String> adapterOptions,
             String authoritiesPem,
             Duration retryTimeout,
             BiConsumer<Problem, Duration> failureListener,
@@ -67,7 +68,7 @@ public final class BankReader implements AutoCloseable {
                         false,
                         new BankProviderConfig.Connection("", "", options.authoritiesPem(), null, ""),
                         true,
-                        Map.of(),
+                        options.adapterOptions(),
                         null),
                 CALL_TIMEOUT,
                 options.terminal());

@@ -4,6 +4,7 @@ import dev.payoutdb.server.config.SignOffPolicy;
 import dev.payoutdb.testbed.chaos.ChaosReport;
 import dev.payoutdb.testbed.chaos.ChaosRun;
 import dev.payoutdb.testbed.chaos.Fault;
+import dev.payoutdb.testbed.cluster.Rail;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -58,10 +59,17 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--large-payouts", description = "Send payouts of about 8 KiB, the maximum size.")
     boolean hasLargePayouts;
 
+    @Option(
+            names = "--rail",
+            paramLabel = "http|nacha",
+            description = "With nacha, the simulated bank takes ACH files over SFTP. Default: http.")
+    Rail rail = Rail.HTTP;
+
     @Override
     public Integer call() throws IOException {
         ChaosRun.Options options = new ChaosRun.Options(
                 seed, failoverCount, Duration.ofSeconds(maxDurationSeconds), faults, hasLargePayouts);
+        newCluster.rail = rail;
         ChaosReport report = newCluster.runOnNewCluster(
                 signOff == SignOffPolicy.MANUAL,
                 cluster -> new ChaosRun(cluster, options, Output::logProgress).run(),

@@ -6,6 +6,7 @@ import dev.payoutdb.cli.support.WitnessLayoutConverter;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.cluster.WitnessLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,6 +49,9 @@ final class NewClusterOptions {
             converter = WitnessLayoutConverter.class,
             description = "As for 'cluster up'. Default: three-sites.")
     WitnessLayout witnessLayout = WitnessLayout.THREE_SITES;
+
+    /** Only {@code chaos} has an option for it, because the benchmarks time the bank's answers. */
+    Rail rail = Rail.HTTP;
 
     @Option(names = "--router-loops", paramLabel = "N", description = "Event loops of each router.")
     @Nullable
@@ -95,7 +99,8 @@ final class NewClusterOptions {
         ClusterOptions options = new ClusterOptions(directory)
                 .setShardCount(shardCount)
                 .setLatencyEnabled(!noLatency)
-                .setWitnessLayout(witnessLayout);
+                .setWitnessLayout(witnessLayout)
+                .setRail(rail);
         Optional.ofNullable(basePort).ifPresent(options::setBasePort);
         Optional.ofNullable(routerLoopCount).ifPresent(options::setRouterLoopCount);
         settings.forEach(options::putSetting);

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.payoutdb.cli.support.CommandException;
 import dev.payoutdb.testbed.cluster.ClusterFile;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.demo.Demo;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,6 +33,12 @@ public final class DemoCommand implements Callable<Integer> {
                     "Keep the cluster's data and logs here. Default: a temporary directory, deleted after a success.")
     private @Nullable Path keptDirectory;
 
+    @Option(
+            names = "--rail",
+            paramLabel = "http|nacha",
+            description = "With nacha, the simulated bank takes ACH files over SFTP. Default: http.")
+    private Rail rail = Rail.HTTP;
+
     @Override
     public Integer call() throws IOException {
         PrintWriter output = command.commandLine().getOut();
@@ -39,7 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
         if (Files.exists(directory.resolve(ClusterFile.FILE_NAME))) {
             throw new CommandException("%s already holds a cluster. The demo needs a new one.".formatted(directory));
         }
-        if (!Demo.run(directory, keptDirectory == null, output)) {
+        if (!Demo.run(directory, keptDirectory == null, rail, output)) {
             throw new CommandException("The demo failed. The logs are in " + directory.resolve("logs"));
         }
         if (keptDirectory == null) {

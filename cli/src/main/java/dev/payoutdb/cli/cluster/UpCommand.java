@@ -6,6 +6,7 @@ import dev.payoutdb.server.config.SignOffPolicy;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.cluster.WitnessLayout;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,6 +55,12 @@ final class UpCommand implements Callable<Integer> {
             paramLabel = "F",
             description = "Holds the provider's bearer token. Default: a random token, which cluster.json shows.")
     private Optional<Path> providerTokenFile = Optional.empty();
+
+    @Option(
+            names = "--rail",
+            paramLabel = "http|nacha",
+            description = "With nacha, the simulated bank takes ACH files over SFTP. Default: http.")
+    private Optional<Rail> rail = Optional.empty();
 
     @Option(names = "--sign-off", paramLabel = "auto|manual", description = "Who signs off gap ledgers. Default: auto.")
     private Optional<SignOffPolicy> signOffPolicy = Optional.empty();
@@ -125,6 +132,7 @@ final class UpCommand implements Callable<Integer> {
         shardCount.ifPresent(options::setShardCount);
         basePort.ifPresent(options::setBasePort);
         providerUrl.ifPresent(options::setProviderUrl);
+        rail.ifPresent(options::setRail);
         if (providerTokenFile.isPresent()) {
             options.setProviderToken(Files.readString(providerTokenFile.get()).strip());
         }

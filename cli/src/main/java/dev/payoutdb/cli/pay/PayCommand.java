@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
         name = "pay",
         description = {
             "Validate a CSV file, have the cluster compare it with earlier files, and then submit its payouts. Running it again is safe.",
-            "Columns: idempotency_key (or --pay-run), account_id, amount in major units, currency, routing_number (unless the account is an IBAN), account_number, holder_name, and optionally split, reference and replaces."
+            "Columns: idempotency_key (or --pay-run), account_id, amount in major units, currency, routing_number (unless the account is an IBAN), account_number, holder_name, and optionally account_type, split, reference and replaces."
         })
 public final class PayCommand extends ClientCommand {
     private static final int PREVIEW_ROW_COUNT = 10;

@@ -33,6 +33,7 @@ record PayrollRow(
             output.writeUTF(request.destination().routingNumber());
             output.writeUTF(request.destination().accountNumber());
             output.writeUTF(request.destination().holderName());
+            output.writeUTF(Strings.nullToEmpty(request.destination().accountType()));
             output.writeUTF(Strings.nullToEmpty(request.reference()));
             output.writeUTF(Strings.nullToEmpty(request.replaces()));
             output.writeUTF(Strings.nullToEmpty(request.split()));
@@ -49,7 +50,11 @@ record PayrollRow(
                             input.readUTF(),
                             input.readLong(),
                             input.readUTF(),
-                            new Destination(input.readUTF(), input.readUTF(), input.readUTF()),
+                            new Destination(
+                                    input.readUTF(),
+                                    input.readUTF(),
+                                    input.readUTF(),
+                                    Strings.emptyToNull(input.readUTF())),
                             Strings.emptyToNull(input.readUTF()),
                             null,
                             Strings.emptyToNull(input.readUTF()),

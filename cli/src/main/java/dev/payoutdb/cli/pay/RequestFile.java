@@ -117,7 +117,8 @@ final class RequestFile implements Closeable {
                             new Destination(
                                     request.getDestination().getRoutingNumber(),
                                     request.getDestination().getAccountNumber(),
-                                    request.getDestination().getHolderName()),
+                                    request.getDestination().getHolderName(),
+                                    Strings.emptyToNull(request.getDestination().getAccountType())),
                             request.hasReference() ? request.getReference() : null,
                             metadata.isEmpty() ? null : metadata,
                             Strings.emptyToNull(request.getReplaces()))

@@ -10,6 +10,7 @@ import dev.payoutdb.cli.csv.InvalidRowException;
 import dev.payoutdb.cli.csv.OptionalColumns;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayoutRequest;
+import dev.payoutdb.core.payout.AccountTypes;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayRunKeys;
@@ -27,6 +28,7 @@ final class RowParser {
             List.of("account_id", "amount", "currency", "account_number", "holder_name");
 
     private static final String KEY_COLUMN = "idempotency_key";
+    private static final String TYPE_COLUMN = "account_type";
     private static final CharMatcher ASCII_LETTERS = CharMatcher.inRange('a', 'z');
     private static final List<String> OPTIONAL_COLUMNS = List.of(KEY_COLUMN, "routing_number", "reference", "replaces");
 
@@ -39,6 +41,7 @@ final class RowParser {
     private final OtherColumns otherColumns;
     private final boolean derivesKeys;
     private final boolean readsSplit;
+    private final boolean readsAccountType;
     private final @Nullable String payRunRefusal;
 
     RowParser(CsvInput input, PayrollOptions options) {
@@ -63,8 +66,13 @@ final class RowParser {
         readsSplit = derivesKeys
                 || !OptionalColumns.removeIgnored(List.of(splitColumn), options.csv)
                         .isEmpty();
+        List<String> typeColumns = OptionalColumns.removeIgnored(List.of(TYPE_COLUMN), options.csv);
+        readsAccountType = !typeColumns.isEmpty();
         List<String> usedColumns = Stream.of(
-                        REQUIRED_COLUMNS, OPTIONAL_COLUMNS, readsSplit ? List.of(splitColumn) : List.<String>of())
+                        REQUIRED_COLUMNS,
+                        OPTIONAL_COLUMNS,
+                        typeColumns,
+                        readsSplit ? List.of(splitColumn) : List.<String>of())
                 .flatMap(List::stream)
                 .toList();
         otherColumns = new OtherColumns(input, options, usedColumns);
@@ -114,7 +122,8 @@ final class RowParser {
         Destination destination = new Destination(
                 IdentifierCells.parseBankNumber("routing_number", row.getCell("routing_number")),
                 IdentifierCells.parseBankNumber("account_number", row.getCell("account_number")),
-                row.getCell("holder_name"));
+                row.getCell("holder_name"),
+                readsAccountType ? parseAccountType(row.getCell(TYPE_COLUMN)) : null);
         if (currency.getCurrencyCode().equals("USD")) {
             IdentifierCells.checkLeadingZeros(destination.routingNumber());
         }
@@ -137,6 +146,14 @@ final class RowParser {
                 null,
                 Strings.emptyToNull(split));
         return new ParsedRow(request, findCreationRefusal(row, validateRequest(request)), amount.evidence());
+    }
+
+    private static @Nullable String parseAccountType(String cell) throws InvalidRowException {
+        try {
+            return cell.isEmpty() ? null : Strings.emptyToNull(AccountTypes.parseType(cell.toLowerCase(Locale.ROOT)));
+        } catch (InvalidPayoutException error) {
+            throw new InvalidRowException(describeError(error));
+        }
     }
 
     static Currency parseCurrency(String cell) throws InvalidRowException {
@@ -164,7 +181,8 @@ final class RowParser {
         message.getDestinationBuilder()
                 .setRoutingNumber(request.destination().routingNumber())
                 .setAccountNumber(request.destination().accountNumber())
-                .setHolderName(request.destination().holderName());
+                .setHolderName(request.destination().holderName())
+                .setAccountType(Strings.nullToEmpty(request.destination().accountType()));
         try {
             dev.payoutdb.core.proto.PayoutRequest built = message.build();
             PayoutValidator.validate(built);

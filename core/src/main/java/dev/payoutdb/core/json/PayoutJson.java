@@ -16,7 +16,9 @@ import com.fasterxml.jackson.core.io.IOContext;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.json.ByteSourceJsonBootstrapper;
 import com.fasterxml.jackson.core.util.BufferRecycler;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import dev.payoutdb.core.payout.AccountTypes;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PaySchedules;
@@ -63,7 +65,8 @@ public final class PayoutJson {
             "replaces");
     private static final List<String> LABEL_FIELDS =
             List.of("pay_run_id", "split", PaySchedules.RELEASE_AT, PaySchedules.PAY_DATE);
-    private static final List<String> DESTINATION_FIELDS = List.of("routing_number", "account_number", "holder_name");
+    private static final List<String> DESTINATION_FIELDS =
+            List.of("routing_number", "account_number", "holder_name", "account_type");
     private static final int MAX_ECHOED_NAME_LENGTH = 64;
     /** Bounds the memory that one request takes before it is validated. */
     private static final int MAX_BUFFERED_METADATA_ENTRIES = 1_000;
@@ -184,6 +187,9 @@ public final class PayoutJson {
         writeString(generator, ROUTING_NUMBER, request.getDestination().getRoutingNumber());
         writeString(generator, ACCOUNT_NUMBER, request.getDestination().getAccountNumber());
         writeString(generator, HOLDER_NAME, request.getDestination().getHolderName());
+        if (!request.getDestination().getAccountType().isEmpty()) {
+            generator.writeStringField("account_type", request.getDestination().getAccountType());
+        }
         generator.writeEndObject();
         writeOptionalFields(generator, request);
         if (!request.getOrigin().isEmpty()) {
@@ -363,6 +369,15 @@ public final class PayoutJson {
             if (parser.nextToken() == JsonToken.VALUE_NULL) {
                 continue;
             }
+            if (isEcho && name.equals("account_type")) {
+                // A bank may have further types, which no payout has.
+                destination.setAccountType(
+                        Ascii.equalsIgnoreCase(parser.getValueAsString(""), AccountTypes.SAVINGS)
+                                ? AccountTypes.SAVINGS
+                                : "");
+                parser.skipChildren();
+                continue;
+            }
             if (isEcho && name.equals("holder_name") && parser.currentToken() != JsonToken.VALUE_STRING) {
                 // The name moves no money, so a value in a bank's own form is dropped.
                 parser.skipChildren();
@@ -372,6 +387,7 @@ public final class PayoutJson {
             switch (name) {
                 case "routing_number" -> destination.setRoutingNumber(value);
                 case "account_number" -> destination.setAccountNumber(value);
+                case "account_type" -> destination.setAccountType(AccountTypes.parseType(value));
                 default -> destination.setHolderName(value);
             }
         }

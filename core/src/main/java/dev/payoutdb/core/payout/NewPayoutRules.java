@@ -3,6 +3,7 @@ package dev.payoutdb.core.payout;
 import com.google.common.base.CharMatcher;
 import dev.payoutdb.core.proto.PayoutRequest;
 import java.text.Normalizer;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -28,6 +29,19 @@ public final class NewPayoutRules {
         validateSpelling("account_id", request.getAccountId());
         CurrencyRules.validate(request.getCurrency(), request.getAmountMinor(), maxAmountUsd);
         DestinationRules.validate(request.getDestination(), request.getCurrency());
+    }
+
+    /** As the other form, and also refuses what the bank adapter of {@code providerId} cannot send. */
+    public static void validate(PayoutRequest request, long maxAmountUsd, String providerId)
+            throws InvalidPayoutException {
+        validate(request, maxAmountUsd);
+        if (providerId.startsWith(NachaLimits.ADAPTER_NAME + "+")) {
+            Optional<NachaLimits.Violation> violation = NachaLimits.findViolation(request);
+            if (violation.isPresent()) {
+                throw new InvalidPayoutException(
+                        violation.get().field(), violation.get().rule());
+            }
+        }
     }
 
     /** Refuses an identifier that looks like a different one, or that an HTTP header would alter. */

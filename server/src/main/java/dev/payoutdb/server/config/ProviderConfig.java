@@ -76,6 +76,28 @@ public record ProviderConfig(
                 null);
     }
 
+    public ProviderConfig withAdapter(String newAdapter, Map<String, String> newOptions) {
+        return new ProviderConfig(
+                url,
+                maxPayoutsPerRequest,
+                maxRequestsPerSecond,
+                newAdapter,
+                allowPlainHttp,
+                tokenFile,
+                sameBankUrls,
+                retired,
+                notProcessedStatuses,
+                sendMetadata,
+                clientCertificateFile,
+                clientKeyFile,
+                caFile,
+                proxyUrl,
+                proxyCredentialFile,
+                bankAccountId,
+                otherSystemKeyPrefixes,
+                newOptions);
+    }
+
     /** Returns the ID by which pulls, batches and receipt reads name this provider. */
     public String formatId() {
         return formatId(url);

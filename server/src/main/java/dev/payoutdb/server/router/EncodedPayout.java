@@ -80,6 +80,7 @@ public final class EncodedPayout {
     private Text routingNumber = Text.EMPTY;
     private Text accountNumber = Text.EMPTY;
     private Text holderName = Text.EMPTY;
+    private Text accountType = Text.EMPTY;
     private @Nullable Text reference;
     private boolean hasOtherOptionalFields;
     private int optionalFieldsOffset;
@@ -172,6 +173,10 @@ public final class EncodedPayout {
                 case Destination.ROUTING_NUMBER_FIELD_NUMBER -> routingNumber = readText(input);
                 case Destination.ACCOUNT_NUMBER_FIELD_NUMBER -> accountNumber = readText(input);
                 case Destination.HOLDER_NAME_FIELD_NUMBER -> holderName = readText(input);
+                case Destination.ACCOUNT_TYPE_FIELD_NUMBER -> {
+                    hasOtherOptionalFields = true;
+                    accountType = readText(input);
+                }
                 default -> {
                     hasOtherOptionalFields = true;
                     input.skipField(tag);
@@ -283,6 +288,10 @@ public final class EncodedPayout {
 
     public Text getRoutingNumber() {
         return routingNumber;
+    }
+
+    public Text getAccountType() {
+        return accountType;
     }
 
     public Text getHolderName() {

@@ -133,7 +133,10 @@ final class PayoutAdmission {
 
     private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
         try {
-            NewPayoutRules.validate(request, environment.getSetting(Setting.MAX_AMOUNT_USD));
+            NewPayoutRules.validate(
+                    request,
+                    environment.getSetting(Setting.MAX_AMOUNT_USD),
+                    environment.getTopology().getProvider().id());
             return null;
         } catch (InvalidPayoutException e) {
             return RouterError.create(ErrorCode.INVALID_REQUEST, requireNonNull(e.getMessage()), e.getField());

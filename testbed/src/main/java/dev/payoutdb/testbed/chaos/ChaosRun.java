@@ -5,6 +5,7 @@ import dev.payoutdb.server.security.Role;
 import dev.payoutdb.testbed.cluster.ClusterException;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.cluster.Polling;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
@@ -77,10 +78,14 @@ public final class ChaosRun {
         String holdToken = cluster.addCredential("chaos-clerk", Role.CLIENT, List.of(HoldRecorder.EMPLOYER));
         try (LoadGenerator generator = new LoadGenerator(
                         endpoints,
-                        new History(new KeySpace(options.seed(), 0, options.hasLargePayouts())),
+                        new History(new KeySpace(
+                                options.seed(), 0, options.hasLargePayouts(), cluster.getRail() == Rail.NACHA)),
                         LoadGenerator.Options.DEFAULT);
                 PayRunRecorder payRuns = new PayRunRecorder(endpoints);
                 HoldRecorder holds = new HoldRecorder(endpoints, holdToken)) {
+            if (cluster.getRail() == Rail.NACHA) {
+                generator.getHistory().recordFileDelivery();
+            }
             Load load = generator.start(createProfile(generator.getShardMap().shardCount()));
             try {
                 injectFaults(generator);

@@ -58,6 +58,11 @@ public final class ClusterDirectory {
         return root.resolve("logs").resolve(name + ".log");
     }
 
+    /** It is outside the processes' data, so it outlives every site. */
+    public Path getArchiveDirectory() {
+        return root.resolve("archive");
+    }
+
     Path getSecretsDirectory() {
         return root.resolve("secrets");
     }

@@ -2,6 +2,7 @@ package dev.payoutdb.testbed.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.payoutdb.core.payout.NachaLimits;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
@@ -12,6 +13,7 @@ import dev.payoutdb.server.process.Formatter;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.storage.disk.DurableFiles;
 import dev.payoutdb.testbed.json.JsonFiles;
+import dev.payoutdb.testbed.provider.AchBank;
 import dev.payoutdb.testbed.provider.ProviderSettings;
 import dev.payoutdb.testbed.proxy.NetworkFaults;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the configuration, secrets and cluster.json of a stopped cluster, and formats the disks of a new one. */
@@ -38,13 +41,14 @@ final class ClusterInstaller {
 
     /** The caller holds the directory's lock. */
     void install() throws IOException {
-        TopologyFile topology = createTopology();
+
         if (spec.formatPending()) {
             // No process has run yet, so all that can exist is the output of an interrupted format.
             directory.writeSpec(spec);
             ClusterDirectory.deleteRecursively(directory.getDataRoot());
         }
         directory.createSubdirectories();
+        TopologyFile topology = createTopology();
         topology.write(directory.getTopologyFile());
         for (ProcessConfig coordinator : topology.getProcesses(ProcessKind.COORDINATOR)) {
             topology.withProcesses(layout.getProcessesSeenBy(coordinator.name()))
@@ -65,7 +69,7 @@ final class ClusterInstaller {
                 requireNonNull(secrets.auditorToken(), "secrets/clients/auditor-token is missing"),
                 requireNonNull(secrets.operatorToken(), "secrets/clients/operator-token is missing"),
                 requireNonNull(secrets.backupToken(), "secrets/clients/backup-token is missing"),
-                topology.provider().url(),
+                Objects.requireNonNullElse(spec.providerUrl(), formatUrl(layout.getProviderAddress())),
                 spec.providerToken(),
                 spec.shardCount(),
                 proxyToken,
@@ -73,17 +77,42 @@ final class ClusterInstaller {
                 listProcesses()));
     }
 
-    private TopologyFile createTopology() {
+    private ProviderConfig createHttpProvider() {
         ProviderSettings limits = ProviderSettings.DEFAULTS.merge(spec.formatProviderSettings());
         List<String> earlierUrls = spec.earlierBasePorts().stream()
                 .map(port -> formatUrl(new ClusterLayout(spec.withBasePort(port)).getProviderAddress()))
                 .toList();
         // The gateways keep to the limits that the simulated provider enforces.
-        ProviderConfig provider = new ProviderConfig(
+        return new ProviderConfig(
                 Objects.requireNonNullElse(spec.providerUrl(), formatUrl(layout.getProviderAddress())),
                 limits.maxPayoutsPerRequest(),
                 limits.maxRequestsPerSecond(),
                 earlierUrls.isEmpty() || spec.providerUrl() != null ? null : earlierUrls);
+    }
+
+    private ProviderConfig createNachaProvider() throws IOException {
+        List<String> earlierUrls = spec.earlierBasePorts().stream()
+                .map(port -> formatSftpUrl(new ClusterLayout(spec.withBasePort(port))))
+                .toList();
+        Map<String, String> options = new TreeMap<>(AchBank.createAdapterOptions(
+                directory.getDataDirectory(ClusterProcess.PROVIDER), directory.getArchiveDirectory()));
+        // The archive belongs to one URL, and a later start may have other ports.
+        options.put("original_url", "sftp://" + spec.clusterId() + ".invalid/");
+        ProviderSettings limits = ProviderSettings.DEFAULTS.merge(spec.formatProviderSettings());
+        return new ProviderConfig(
+                        formatSftpUrl(layout),
+                        limits.maxPayoutsPerRequest(),
+                        0,
+                        earlierUrls.isEmpty() ? null : earlierUrls)
+                .withAdapter(NachaLimits.ADAPTER_NAME, options);
+    }
+
+    private static String formatSftpUrl(ClusterLayout layout) {
+        return "sftp://" + layout.getSftpAddress() + "/";
+    }
+
+    private TopologyFile createTopology() throws IOException {
+        ProviderConfig provider = spec.rail() == Rail.NACHA ? createNachaProvider() : createHttpProvider();
         return new TopologyFile(
                 spec.clusterId(),
                 spec.manualSignOff() ? SignOffPolicy.MANUAL : SignOffPolicy.AUTO,

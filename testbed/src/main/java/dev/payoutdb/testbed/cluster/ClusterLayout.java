@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.cluster;
 import static dev.payoutdb.testbed.cluster.LocalCluster.CENTRAL;
 import static dev.payoutdb.testbed.cluster.LocalCluster.EAST;
 import static dev.payoutdb.testbed.cluster.LocalCluster.WEST;
+import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns each process of a {@link ClusterSpec} its name, site and ports. */
 final class ClusterLayout {
@@ -36,6 +38,7 @@ final class ClusterLayout {
     private final Address providerAddress;
     private final Address proxyAddress;
     private final Address proxyControlAddress;
+    private final @Nullable Address sftpAddress;
     private int portCount;
 
     ClusterLayout(ClusterSpec spec) {
@@ -64,6 +67,7 @@ final class ClusterLayout {
                         allocateAddress()));
             }
         }
+        sftpAddress = spec.rail() == Rail.NACHA ? allocateAddress() : null;
     }
 
     static int countPorts(ClusterSpec spec) {
@@ -92,6 +96,10 @@ final class ClusterLayout {
 
     Address getProviderAddress() {
         return providerAddress;
+    }
+
+    Address getSftpAddress() {
+        return requireNonNull(sftpAddress, "Only the rail nacha has an SFTP server");
     }
 
     Address getProxyControlAddress() {

@@ -53,6 +53,9 @@ public final class ClusterOptions {
     WitnessLayout witnessLayout;
 
     @Nullable
+    Rail rail;
+
+    @Nullable
     Integer shardsPerWitnessGroup;
 
     @Nullable
@@ -136,6 +139,13 @@ public final class ClusterOptions {
     @CanIgnoreReturnValue
     public ClusterOptions setWitnessLayout(WitnessLayout witnessLayout) {
         this.witnessLayout = witnessLayout;
+        return this;
+    }
+
+    /** Default {@link Rail#HTTP}. Fixed when the cluster is created. */
+    @CanIgnoreReturnValue
+    public ClusterOptions setRail(Rail rail) {
+        this.rail = rail;
         return this;
     }
 

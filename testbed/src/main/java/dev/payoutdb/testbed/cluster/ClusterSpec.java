@@ -29,6 +29,7 @@ record ClusterSpec(
         boolean formatPending,
         int shardCount,
         WitnessLayout witnessLayout,
+        Rail rail,
         int shardsPerWitnessGroup,
         int basePort,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> earlierBasePorts,
@@ -48,6 +49,11 @@ record ClusterSpec(
     private static final int SHARDS_PER_ROUTER_LOOP = 5;
 
     ClusterSpec {
+        // Earlier releases stored no rail.
+        rail = requireNonNullElse(rail, Rail.HTTP);
+        checkArgument(
+                rail == Rail.HTTP || providerUrl == null,
+                "The rail nacha needs the simulated provider, so providerUrl must not be set");
         checkArgument(
                 shardCount >= 1 && shardCount <= MAX_SHARD_COUNT,
                 "shardCount must be 1 to %s, was %s",
@@ -64,6 +70,7 @@ record ClusterSpec(
                         true,
                         shardCount,
                         requireNonNullElse(options.witnessLayout, WitnessLayout.THREE_SITES),
+                        requireNonNullElse(options.rail, Rail.HTTP),
                         requireNonNullElse(options.shardsPerWitnessGroup, DEFAULT_SHARDS_PER_WITNESS_GROUP),
                         NO_PORT,
                         List.of(),
@@ -87,6 +94,7 @@ record ClusterSpec(
     ClusterSpec applyOptions(ClusterOptions options) {
         checkUnchanged("shardCount", shardCount, options.shardCount);
         checkUnchanged("witnessLayout", witnessLayout, options.witnessLayout);
+        checkUnchanged("rail", rail, options.rail);
         checkUnchanged("shardsPerWitnessGroup", shardsPerWitnessGroup, options.shardsPerWitnessGroup);
         Map<String, Long> newSettings = new TreeMap<>(settings);
         options.settings.forEach(
@@ -97,6 +105,7 @@ record ClusterSpec(
                 formatPending,
                 shardCount,
                 witnessLayout,
+                rail,
                 shardsPerWitnessGroup,
                 newBasePort,
                 Stream.concat(earlierBasePorts.stream(), Stream.of(basePort))
@@ -114,7 +123,7 @@ record ClusterSpec(
                 mergeMaps(jvmOptions, options.jvmOptions));
     }
 
-    /** Returns a JSON object, in which every value is a number. */
+    /** Returns a JSON object, with the values as they were given. */
     String formatProviderSettings() {
         return providerSettings.entrySet().stream()
                 .map(setting -> "\"%s\":%s".formatted(setting.getKey(), setting.getValue()))
@@ -135,6 +144,7 @@ record ClusterSpec(
                 newFormatPending,
                 shardCount,
                 witnessLayout,
+                rail,
                 shardsPerWitnessGroup,
                 newBasePort,
                 earlierBasePorts,

@@ -93,20 +93,35 @@ final class LaunchCommands {
                         ProxyMain.class.getName(),
                         directory.getProxyConfigFile().toString());
             case ClusterProcess.PROVIDER ->
-                List.of(
-                        ProviderMain.class.getName(),
-                        "--data-directory",
-                        process.dataDirectory().toString(),
-                        "--port",
-                        Integer.toString(URI.create(process.monitoringUrl()).getPort()),
-                        "--token-file",
-                        directory.getProviderTokenFile().toString(),
-                        "--settings",
-                        spec.formatProviderSettings());
+                Stream.concat(
+                                Stream.of(
+                                        ProviderMain.class.getName(),
+                                        "--data-directory",
+                                        process.dataDirectory().toString(),
+                                        "--port",
+                                        Integer.toString(URI.create(process.monitoringUrl())
+                                                .getPort()),
+                                        "--token-file",
+                                        directory.getProviderTokenFile().toString(),
+                                        "--settings",
+                                        spec.formatProviderSettings()),
+                                streamAchArguments())
+                        .toList();
             case ClusterProcess.COORDINATOR ->
                 getProductArguments(process, directory.getCoordinatorTopologyFile(process.name()));
             default -> getProductArguments(process, directory.getTopologyFile());
         };
+    }
+
+    private Stream<String> streamAchArguments() {
+        return spec.rail() == Rail.NACHA
+                ? Stream.of(
+                        "--sftp-port",
+                        Integer.toString(
+                                new ClusterLayout(spec).getSftpAddress().port()),
+                        "--archive",
+                        directory.getArchiveDirectory().toString())
+                : Stream.of();
     }
 
     private static List<String> getProductArguments(ClusterProcess process, Path topologyFile) {

@@ -100,6 +100,10 @@ public final class LocalCluster implements AutoCloseable {
         return token;
     }
 
+    public Rail getRail() {
+        return directory.readSpec().rail();
+    }
+
     public ClusterApi createProviderApi() {
         ClusterFile file = getClusterFile();
         return new ClusterApi(file.providerUrl(), file.providerToken());

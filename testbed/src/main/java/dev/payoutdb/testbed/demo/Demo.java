@@ -3,6 +3,7 @@ package dev.payoutdb.testbed.demo;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.history.Verdict;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.scenario.Scenario;
@@ -27,7 +28,7 @@ public final class Demo {
      *
      * @param temporary whether Ctrl-C deletes {@code directory}
      */
-    public static boolean run(Path directory, boolean temporary, PrintWriter writer) throws IOException {
+    public static boolean run(Path directory, boolean temporary, Rail rail, PrintWriter writer) throws IOException {
         DemoOutput output = new DemoOutput(writer);
         if (ClusterOptions.isSmallMachine()) {
             output.printStep(
@@ -37,10 +38,13 @@ public final class Demo {
         ClusterOptions evidenceOnlyOptions = new ClusterOptions(directory.resolve("evidence-only"))
                 .setShardCount(1)
                 .keepBodiesInPrimarySite()
+                .setRail(rail)
                 .setTemporary(temporary);
         output.printHeading("Starting a cluster of %d shards in three sites, in %s".formatted(SHARD_COUNT, directory));
-        ClusterOptions options =
-                new ClusterOptions(directory).setShardCount(SHARD_COUNT).setTemporary(temporary);
+        ClusterOptions options = new ClusterOptions(directory)
+                .setShardCount(SHARD_COUNT)
+                .setTemporary(temporary)
+                .setRail(rail);
         if (!runScenes(options, List.of(Scenes::destroyPrimary, Scenes::pausePrimary, Scenes::destroyRegion), output)) {
             return false;
         }

@@ -4,6 +4,7 @@ import static dev.payoutdb.testbed.scenario.Scenario.checkExpectation;
 import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.testbed.cluster.LocalCluster;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.history.ApiModel;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
@@ -59,7 +60,7 @@ final class Scenes {
         output.printHeading("Scene 2 of 4: a primary is paused through a failover, and then resumes");
         Gap gap = createGap(1);
         output.printStep(
-                "Pausing %s, with those %,d payouts pending in its outbox.", gap.primary(), UNSENT_PAYOUT_COUNT);
+                "Pausing %s, to which those %,d payouts are still unpaid.", gap.primary(), UNSENT_PAYOUT_COUNT);
         Instant pauseTime = Instant.now();
         cluster.pause(gap.primary());
         awaitFailover(gap, pauseTime);
@@ -67,7 +68,7 @@ final class Scenes {
         Ledger ledger = awaitLedgerPaid(gap);
         output.printLedger(ledger);
 
-        output.printStep("Resuming %s. It is still the primary of the old epoch, with a full outbox.", gap.primary());
+        output.printStep("Resuming %s. It is still the primary of the old epoch.", gap.primary());
         cluster.resume(gap.primary());
         cluster.resumeReplication(ReplicationScope.ALL);
         scenario.awaitRole(gap.shard(), gap.primary(), "standby");
@@ -99,6 +100,10 @@ final class Scenes {
         output.printStep("Destroying every process and disk in east, and with them every copy of the payouts' bodies.");
         Ledger ledger = destroyEast(gap);
         output.printLedger(ledger);
+        if (cluster.getRail() == Rail.NACHA) {
+            // The archive has the whole payroll, and its file needs no shard.
+            gap.getParts().forEach(scenario::awaitPaidOnce);
+        }
         checkStatuses(gap, ledger);
         output.printStep(
                 "Every lost payout is named by key: reconstructed if it reached the bank, and otherwise unresolved.");
@@ -127,9 +132,17 @@ final class Scenes {
         scenario.awaitPaidOnce(sent);
         scenario.setProviderThrottled(true);
         Payroll unsent = scenario.submitNewPayroll(UNSENT_PAYOUT_COUNT, shard);
+        if (cluster.getRail() == Rail.NACHA) {
+            Scenario.waitUntil(
+                    "the archive has the payroll",
+                    () -> scenario.lookUpPayouts(unsent).stream()
+                            .allMatch(payout -> payout.state().equals("submitted")));
+        }
         output.printStep(
-                "All are acknowledged, and no follower has any. The bank paid %,d, and answers 429 to the other %,d.",
-                SENT_PAYOUT_COUNT, UNSENT_PAYOUT_COUNT);
+                "All are acknowledged, and no follower has any. The bank paid %,d, and %s the other %,d.",
+                SENT_PAYOUT_COUNT,
+                cluster.getRail() == Rail.NACHA ? "does not collect the file of" : "answers 429 to",
+                UNSENT_PAYOUT_COUNT);
         return new Gap(shard, scenario.getShard(shard).epoch(), scenario.getPrimary(shard), sent, unsent);
     }
 

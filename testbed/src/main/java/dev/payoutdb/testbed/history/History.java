@@ -36,7 +36,7 @@ public final class History {
     /** The limit for each run. What {@link #resumeRun} keeps of earlier runs does not count. */
     public static final int MAX_OBSERVATIONS = 2_000_000;
 
-    private static final int FILE_VERSION = 2;
+    private static final int FILE_VERSION = 3;
 
     private final KeySpace keySpace;
     private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -201,6 +201,11 @@ public final class History {
         deliveryFaults.add(new DeliveryFault(startMicros, endMicros));
     }
 
+    /** Records that payouts reach the provider in files, which are sent at any time after the cluster has let go of them. */
+    public void recordFileDelivery() {
+        recordDeliveryFault(0, Long.MAX_VALUE / 2);
+    }
+
     PayoutTable getPayouts() {
         return payouts;
     }
@@ -267,6 +272,7 @@ public final class History {
             output.writeInt(FILE_VERSION);
             output.writeLong(keySpace.seed());
             output.writeLong(keySpace.idOffset());
+            output.writeBoolean(keySpace.isUsdOnly());
             payouts.write(output);
             ApiModel.JSON
                     .writer()
@@ -295,7 +301,7 @@ public final class History {
             if (version != FILE_VERSION) {
                 throw new IOException("file=%s has version=%d, expected %d".formatted(file, version, FILE_VERSION));
             }
-            History history = new History(new KeySpace(input.readLong(), input.readLong()));
+            History history = new History(new KeySpace(input.readLong(), input.readLong(), false, input.readBoolean()));
             history.payouts.read(input);
             Events events = ApiModel.JSON.readValue((InputStream) input, Events.class);
             history.observations.addAll(events.observations());

@@ -15,8 +15,9 @@ import java.util.UUID;
  *
  * @param idOffset added to each index; generators that share a seed use offsets at least 2^31 apart
  * @param hasLargePayouts whether metadata brings each payout close to the maximum size
+ * @param isUsdOnly whether every payout fits a NACHA file
  */
-public record KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
+public record KeySpace(long seed, long idOffset, boolean hasLargePayouts, boolean isUsdOnly) {
     /** The last 62 bits of a key hold its ID, times an odd number. That product can be inverted. */
     private static final long ID_MASK = (1L << 62) - 1;
 
@@ -29,6 +30,10 @@ public record KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
 
     public KeySpace(long seed, long idOffset) {
         this(seed, idOffset, false);
+    }
+
+    public KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
+        this(seed, idOffset, hasLargePayouts, false);
     }
 
     public static String formatAccountId(int account) {
@@ -69,7 +74,7 @@ public record KeySpace(long seed, long idOffset, boolean hasLargePayouts) {
                 formatKey(index),
                 formatAccountId(account),
                 random.nextLong(100, 1_000_000),
-                CURRENCIES.get(random.nextInt(CURRENCIES.size())),
+                CURRENCIES.get(random.nextInt(isUsdOnly ? 1 : CURRENCIES.size())),
                 new Destination(
                         "011000015",
                         Long.toString(random.nextLong(100_000_000_000L, 1_000_000_000_000L)),

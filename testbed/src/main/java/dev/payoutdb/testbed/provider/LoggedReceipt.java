@@ -37,6 +37,10 @@ record LoggedReceipt(int index, long receivedAtMs, ReceiptResult result, PayoutR
                 || (result instanceof ReceiptResult.Event event && event.kind() == ReceiptResult.Event.Kind.PAID);
     }
 
+    private String formatArrivalId(int arrivalIndex) {
+        return AchLabel.parse(payout).map(AchLabel::getReceiptId).orElseGet(() -> formatId(arrivalIndex));
+    }
+
     static String formatId(int index) {
         return ID_PREFIX + (index + 1);
     }
@@ -83,11 +87,19 @@ record LoggedReceipt(int index, long receivedAtMs, ReceiptResult result, PayoutR
             }
             generator.writeStartObject();
             PayoutJson.writeRequestFields(generator, receipt.payout);
-            generator.writeStringField("receipt_id", formatId(receipt.getReceiptIndex()));
+            boolean namesArrival = receipt.result.isArrival() || receipt.getReceiptIndex() != receipt.index;
+            generator.writeStringField(
+                    "receipt_id", namesArrival ? receipt.formatArrivalId(receipt.getReceiptIndex()) : receipt.getId());
+            if (receipt.result instanceof ReceiptResult.Returned returned) {
+                generator.writeStringField("returned_receipt_id", receipt.formatArrivalId(returned.returnedIndex()));
+            }
             receipt.result.writeFields(generator);
             if (receipt.result instanceof ReceiptResult.Event event && event.kind() == ReceiptResult.Event.Kind.PAID) {
                 generator.writeStringField(
-                        "trace_number", "01100001%07d".formatted(event.arrivalIndex() % TRACE_NUMBER_COUNT));
+                        "trace_number",
+                        AchLabel.parse(receipt.payout)
+                                .map(AchLabel::traceNumber)
+                                .orElseGet(() -> "01100001%07d".formatted(event.arrivalIndex() % TRACE_NUMBER_COUNT)));
                 generator.writeStringField("settlement_date", formattedTime.substring(0, formattedTime.indexOf('T')));
             }
             generator.writeStringField("received_at", formattedTime);

@@ -1,11 +1,14 @@
 package dev.payoutdb.testbed.provider;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -42,6 +45,24 @@ public final class ProviderMain implements Callable<Integer> {
             description = "Changes the stored settings, as in '{\"latency_ms\": 10}'.")
     private String settingChanges;
 
+    @ArgGroup(exclusive = false, heading = "To take NACHA files over SFTP:%n")
+    private @Nullable AchOptions ach;
+
+    static final class AchOptions {
+        @Option(
+                names = "--sftp-port",
+                required = true,
+                description = "The TCP port of the SFTP server. Its password is the token.")
+        int sftpPort;
+
+        @Option(
+                names = "--archive",
+                required = true,
+                paramLabel = "DIRECTORY",
+                description = "The adapter's archive, from which the arrivals get their keys.")
+        Path archive;
+    }
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new ProviderMain()).execute(arguments));
     }
@@ -50,7 +71,17 @@ public final class ProviderMain implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String token = Files.readString(tokenFile).strip();
-        try (ProviderServer server = ProviderServer.start(dataDirectory, host, port, token, settingChanges)) {
+        try (ProviderServer server = ProviderServer.start(
+                dataDirectory,
+                host,
+                port,
+                token,
+                settingChanges,
+                ach == null
+                        ? null
+                        : new AchBank.Options(
+                                URI.create("sftp://%s:%d/".formatted(host, ach.sftpPort)),
+                                ach.archive.toAbsolutePath()))) {
             System.out.printf(
                     "The simulated provider listens on http://%s:%d with %d receipts%n",
                     host, server.getPort(), server.getReceiptCount());

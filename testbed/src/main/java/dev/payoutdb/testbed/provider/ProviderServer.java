@@ -10,6 +10,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,15 +28,22 @@ public final class ProviderServer implements AutoCloseable {
     private final SandboxLog sandboxLog;
     private final SettingsFile settingsFile;
     private final int port;
-    private final Settler settler;
+    /** Gives the accepted payouts their results. */
+    private final Closeable settlement;
 
-    private ProviderServer(Vertx vertx, ReceiptLog log, SandboxLog sandboxLog, SettingsFile settingsFile, int port) {
+    private ProviderServer(
+            Vertx vertx,
+            ReceiptLog log,
+            SandboxLog sandboxLog,
+            SettingsFile settingsFile,
+            int port,
+            Closeable settlement) {
         this.vertx = vertx;
         this.log = log;
         this.sandboxLog = sandboxLog;
         this.settingsFile = settingsFile;
         this.port = port;
-        settler = new Settler(log, settingsFile);
+        this.settlement = settlement;
     }
 
     /**
@@ -50,6 +58,18 @@ public final class ProviderServer implements AutoCloseable {
     /** Also applies {@code settingChanges}, a JSON object, before the first request. */
     public static ProviderServer start(Path dataDirectory, String host, int port, String token, String settingChanges)
             throws IOException {
+        return start(dataDirectory, host, port, token, settingChanges, null);
+    }
+
+    /** With {@code ach}, the bank also takes NACHA files. */
+    public static ProviderServer start(
+            Path dataDirectory,
+            String host,
+            int port,
+            String token,
+            String settingChanges,
+            AchBank.@Nullable Options ach)
+            throws IOException {
         checkArgument(!token.isBlank(), "The provider's token must not be empty");
         // An existing directory may be a shared one, such as /tmp, so only the log in it is restricted.
         if (!Files.exists(dataDirectory)) {
@@ -61,12 +81,17 @@ public final class ProviderServer implements AutoCloseable {
                 .setEventLoopPoolSize(1)
                 .setWorkerPoolSize(WORKER_THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Closeable settlement = () -> {};
         try {
             settingsFile.updateSettings(settingChanges);
             ProviderApi bank = new ProviderApi(vertx, log, "", settingsFile, token);
             SandboxLog sandboxLog = new SandboxLog(dataDirectory.resolve("sandbox"));
             Supplier<ProviderApi> sandbox =
                     Suppliers.memoize(() -> new ProviderApi(vertx, sandboxLog.open(), "-sandbox", settingsFile, token));
+            // The HTTP server answers health checks, so it starts last.
+            settlement = ach == null
+                    ? new Settler(log, settingsFile)
+                    : new AchBank(dataDirectory, ach, token, log, settingsFile);
             HttpServer server = waitFor(vertx.createHttpServer(new HttpServerOptions()
                             .setHttp2ClearTextEnabled(false)
                             .setHandle100ContinueAutomatically(true))
@@ -76,9 +101,10 @@ public final class ProviderServer implements AutoCloseable {
                                             : bank)
                                     .handleRequest(request))
                     .listen(port, host));
-            return new ProviderServer(vertx, log, sandboxLog, settingsFile, server.actualPort());
-        } catch (RuntimeException e) {
+            return new ProviderServer(vertx, log, sandboxLog, settingsFile, server.actualPort(), settlement);
+        } catch (IOException | RuntimeException e) {
             waitFor(vertx.close());
+            settlement.close();
             log.close();
             if (e instanceof CompletionException) {
                 throw new IOException("Cannot listen on %s:%d".formatted(host, port), e.getCause());
@@ -107,9 +133,9 @@ public final class ProviderServer implements AutoCloseable {
 
     @Override
     public void close() {
-        settler.close();
         waitFor(vertx.close());
         try {
+            settlement.close();
             sandboxLog.close();
             log.close();
         } catch (IOException e) {

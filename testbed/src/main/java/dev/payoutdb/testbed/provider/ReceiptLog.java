@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -124,6 +125,7 @@ final class ReceiptLog implements AutoCloseable {
         return receipts;
     }
 
+    /** Returns the entries of {@code key}, oldest first. */
     List<LoggedReceipt> findReceipts(String key) throws IOException {
         List<LoggedReceipt> receipts = new ArrayList<>();
         for (int candidate : index.findCandidates(key)) {
@@ -132,6 +134,7 @@ final class ReceiptLog implements AutoCloseable {
                 receipts.add(receipt);
             }
         }
+        receipts.sort(Comparator.comparingInt(LoggedReceipt::index));
         return receipts;
     }
 

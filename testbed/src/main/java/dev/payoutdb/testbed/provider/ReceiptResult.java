@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 
 /** What a receipt says about its payout. Its stored form is one tag byte, which only a return and an event follow with fields. */
 sealed interface ReceiptResult {
+    String CORRECTED_ACCOUNT_NUMBER = "5550109999";
+
     record Paid() implements ReceiptResult {}
 
     record Declined() implements ReceiptResult {}
@@ -71,9 +73,8 @@ sealed interface ReceiptResult {
                 generator.writeStringField("result", "declined");
                 generator.writeStringField("code", "R17");
             }
-            case Returned(int returnedIndex, int codeNumber) -> {
+            case Returned(int _, int codeNumber) -> {
                 generator.writeStringField("result", "returned");
-                generator.writeStringField("returned_receipt_id", LoggedReceipt.formatId(returnedIndex));
                 generator.writeStringField("code", "R%02d".formatted(codeNumber));
             }
         }
@@ -87,7 +88,7 @@ sealed interface ReceiptResult {
             case CORRECTED -> {
                 generator.writeStringField("result", "corrected");
                 generator.writeStringField("code", "C01");
-                generator.writeStringField("corrected_data", "5550109999");
+                generator.writeStringField("corrected_data", CORRECTED_ACCOUNT_NUMBER);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.payoutdb.testbed.provider;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives each accepted payout its result after {@code settlement_delay_ms}. It follows the log, so it goes on after a restart. */
-final class Settler implements AutoCloseable {
+final class Settler implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
     private static final long INTERVAL_MS = 100;
     private static final int PAGE_SIZE = 5_000;
@@ -72,7 +73,8 @@ final class Settler implements AutoCloseable {
         return due.size() == PAGE_SIZE;
     }
 
-    private static List<ReceiptResult> drawEvents(int index, ProviderSettings settings) {
+    /** Returns the events of the arrival at {@code index}, beginning with its result. */
+    static List<ReceiptResult> drawEvents(int index, ProviderSettings settings) {
         boolean isDeclined = ProviderApi.drawEvent(settings.declineProbability());
         List<ReceiptResult> events = new ArrayList<>();
         events.add(new ReceiptResult.Event(

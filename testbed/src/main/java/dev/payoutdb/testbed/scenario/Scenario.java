@@ -5,10 +5,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.cluster.Polling;
+import dev.payoutdb.testbed.cluster.Rail;
 import dev.payoutdb.testbed.history.ApiClient;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
-import dev.payoutdb.testbed.history.ApiModel.Receipt;
 import dev.payoutdb.testbed.history.ApiModel.Shard;
 import dev.payoutdb.testbed.history.ClusterEndpoints;
 import dev.payoutdb.testbed.history.History;
@@ -45,7 +45,7 @@ public final class Scenario implements AutoCloseable {
     private final ApiClient client;
 
     public Scenario(LocalCluster cluster, long seed) throws IOException {
-        this(cluster, new KeySpace(seed, 0));
+        this(cluster, new KeySpace(seed, 0, false, cluster.getRail() == Rail.NACHA));
     }
 
     public Scenario(LocalCluster cluster, KeySpace keySpace) throws IOException {
@@ -53,6 +53,9 @@ public final class Scenario implements AutoCloseable {
         ClusterEndpoints endpoints = ClusterEndpoints.readClusterDirectory(cluster.getDirectory());
         generator = new LoadGenerator(endpoints, new History(keySpace), LoadGenerator.Options.DEFAULT);
         client = new ApiClient(endpoints);
+        if (cluster.getRail() == Rail.NACHA) {
+            generator.getHistory().recordFileDelivery();
+        }
     }
 
     /** Throws an {@link UnmetExpectationException} unless {@code condition} holds. */
@@ -127,7 +130,11 @@ public final class Scenario implements AutoCloseable {
     public List<String> listArrivals(Payroll payroll) {
         return Lists.partition(getKeys(payroll), 1_000).stream()
                 .flatMap(keys -> client.lookUpReceipts(keys).stream())
-                .map(Receipt::idempotencyKey)
+                .filter(receipt -> !List.of("returned", "corrected").contains(receipt.result()))
+                // An acceptance and its result have one ID.
+                .map(receipt -> Map.entry(receipt.idempotencyKey(), receipt.receiptId()))
+                .distinct()
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

@@ -105,7 +105,10 @@ public final class ReissueEndpoints {
     private @Nullable Problem findCreationProblem(Item<PayoutSubmission> reissue) {
         try {
             if (reissue.problem() == null) {
-                NewPayoutRules.validate(reissue.getOrThrow().request(), client.getSetting(Setting.MAX_AMOUNT_USD));
+                NewPayoutRules.validate(
+                        reissue.getOrThrow().request(),
+                        client.getSetting(Setting.MAX_AMOUNT_USD),
+                        client.getTopology().getProvider().id());
             }
             return reissue.problem();
         } catch (InvalidPayoutException e) {

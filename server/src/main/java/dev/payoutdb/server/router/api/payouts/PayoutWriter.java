@@ -47,6 +47,7 @@ public final class PayoutWriter {
     private static final SerializedString ROUTING_NUMBER = new SerializedString("routing_number");
     private static final SerializedString ACCOUNT_NUMBER = new SerializedString("account_number");
     private static final SerializedString HOLDER_NAME = new SerializedString("holder_name");
+    private static final SerializedString ACCOUNT_TYPE = new SerializedString("account_type");
     private static final SerializedString LOCATION = new SerializedString("location");
     private static final SerializedString AMOUNT_MINOR = new SerializedString("amount_minor");
     private static final SerializedString VERSION = new SerializedString("version");
@@ -224,6 +225,9 @@ public final class PayoutWriter {
         writeText(json, ROUTING_NUMBER, row.getRoutingNumber());
         writeString(json, ACCOUNT_NUMBER, maskAccountNumber(row.getAccountNumber()));
         writeText(json, HOLDER_NAME, row.getHolderName());
+        if (!row.getAccountType().isEmpty()) {
+            writeText(json, ACCOUNT_TYPE, row.getAccountType());
+        }
         json.writeEndObject();
         PayoutJson.writeOptionalFields(json, request);
         PaySchedules.writeField(json, request.getSchedule());
