@@ -151,6 +151,25 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Payout'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/payouts/{idempotency_key}/history:
+    get:
+      operationId: getPayoutHistory
+      tags: [payouts]
+      summary: List what has happened to a payout
+      description: >-
+        The events are derived from the payout, its hold and the action log, so it needs the primaries of the account's shard and, for a payout that
+        was held, of the home shard. The bank's result has its time only while nothing else has changed the payout since.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/SessionToken'
+        - $ref: '#/components/parameters/Employer'
+      responses:
+        '200':
+          description: The events, oldest first.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayoutHistory'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/payout-lookups:
     post:
       operationId: lookUpPayouts
@@ -1603,6 +1622,24 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Upgrade'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/payout-progress:
+    get:
+      operationId: getPayoutProgress
+      tags: [operations]
+      summary: Count the finished and the due payouts over time
+      description: >-
+        A finished payout is at the bank or cancelled. A due one is pending or uncertain, and not held. Each node keeps its samples in memory, for 25 hours.
+        The sums omit the unavailable shards.
+      parameters:
+        - {name: since, in: query, description: 'By default, and at most, 25 hours ago.', schema: {type: string, format: date-time}}
+        - $ref: '#/components/parameters/SessionToken'
+      responses:
+        '200':
+          description: At most 301 samples, of which the last is the present.
+          headers: {Session-Token: {$ref: '#/components/headers/SessionToken'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PayoutProgress'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/router-statistics:
     get:
       operationId: getRouterStatistics
@@ -2957,6 +2994,39 @@ components:
         data: {type: array, items: {$ref: '#/components/schemas/Employer'}}
         next_cursor: {$ref: '#/components/schemas/NextCursor'}
         unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
+    PayoutHistory:
+      type: object
+      required: [events]
+      properties:
+        events:
+          type: array
+          items:
+            type: object
+            required: [event, time, actor, reason, detail]
+            properties:
+              event:
+                type: string
+                enum: [created, approved, released, rejected, submitted, paid, declined, uncertain, returned, conflict, cancelled, resolved, conflict_settled, written_off, replaced]
+              time: {type: [string, 'null'], format: date-time, description: Null if it is not stored.}
+              actor: {type: [string, 'null'], description: The credential that caused it.}
+              reason: {type: [string, 'null']}
+              detail: {type: [string, 'null'], description: "A receipt's ID, the bank's code or error, a resolved state, or the other key of a replacement."}
+    PayoutProgress:
+      type: object
+      required: [complete_since, held_count, samples]
+      properties:
+        complete_since: {type: string, format: date-time, description: 'Later than `since` if a primary has started since then. Its earlier payouts are not counted.'}
+        held_count: {type: integer, description: 'The payouts that are held now, for any date.'}
+        samples:
+          type: array
+          items:
+            type: object
+            required: [time, finished_count, due_count]
+            properties:
+              time: {type: string, format: date-time}
+              finished_count: {type: integer, description: Those that have finished since the first sample.}
+              due_count: {type: integer}
+        unavailable_shards: {$ref: '#/components/schemas/UnavailableShards'}
     PayRunPage:
       type: object
       required: [data, next_cursor]
@@ -2965,12 +3035,13 @@ components:
           type: array
           items:
             type: object
-            required: [pay_run_id, employer, pay_time, has_cancellation, totals, owed]
+            required: [pay_run_id, employer, pay_time, has_cancellation, missing_count, totals, owed]
             properties:
               pay_run_id: {$ref: '#/components/schemas/PayRunId'}
               employer: {$ref: '#/components/schemas/EmployerId'}
               pay_time: {type: [string, 'null'], format: date-time, description: When its first file was to be paid. Null in a list by ID.}
               has_cancellation: {type: boolean, description: At least one shard has the run's cancellation.}
+              missing_count: {type: [integer, 'null'], description: 'At least this many rows of its files have no payout. Null in a list by ID, or if a shard is unavailable.'}
               totals: {type: array, items: {$ref: '#/components/schemas/Total'}}
               owed: {type: array, items: {$ref: '#/components/schemas/Total'}}
         next_cursor: {$ref: '#/components/schemas/NextCursor'}

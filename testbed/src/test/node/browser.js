@@ -40,7 +40,7 @@ export const saveScreenshot = (name, fullPage = true) =>
   page.screenshot({ path: `../../../target/console/${name}.png`, fullPage });
 
 export async function signIn(token, tab = page) {
-  await tab.getByLabel('Operator or auditor token').fill(token);
+  await tab.getByLabel('Operator, auditor or approver token').fill(token);
   await getButton('Sign in', tab).click();
 }
 
@@ -66,10 +66,10 @@ export const getGroupRow = (group, count, scope = page) =>
     .getByText(`${count}`, { exact: true });
 
 /** Sends a request as another operator would, outside the browser. */
-export async function send(path, body) {
+export async function send(path, body, token = OPERATOR_TOKEN) {
   const response = await fetch(PAYOUTDB_URL + path, {
     method: body ? 'POST' : 'GET',
-    headers: { Authorization: `Bearer ${OPERATOR_TOKEN}` },
+    headers: { Authorization: `Bearer ${token}` },
     body: body && JSON.stringify(body),
   });
   const text = await response.text();

@@ -18,7 +18,7 @@ async function waitForPolls(pattern) {
 }
 
 test('says that a token has stray characters', async () => {
-  await openPage('');
+  await openPage('overview');
   await signIn(`“${OPERATOR_TOKEN}”`);
   await page.getByText('quotation marks').waitFor();
 });
@@ -42,7 +42,7 @@ test('shows a second pause, and the present count, before it resumes', async () 
 });
 
 test('pauses a paused shard again, so that an open dialog cannot undo it', async () => {
-  await openPage('');
+  await openPage('overview');
   const before = await send('/v1/shards');
   await getButton('Pause all').click();
   await submitDialog('Pause');

@@ -17,10 +17,11 @@ import {
   waitForTile,
 } from './browser.js';
 
-const { OPERATOR_TOKEN, PROVIDER_URL, PROVIDER_TOKEN } = process.env;
+const { APPROVER_TOKEN, CLIENT_TOKEN, OPERATOR_TOKEN, PROVIDER_URL, PROVIDER_TOKEN } = process.env;
 const AMOUNT_MINOR = 10_000;
 
 const getRow = (text) => page.locator('.paged tbody tr').filter({ has: page.getByText(text, { exact: true }) });
+const getCard = (title) => page.locator('.card', { has: page.getByRole('heading', { name: title }) });
 let nextAccountNumber = 100_000;
 
 async function configureBank(settings) {
@@ -205,7 +206,7 @@ test('warns that a run has no control total', async () => {
 test("leads from the alarm to a rejected payout and the bank's error", async () => {
   const [key] = await runWithBankSetting('rejection_probability', async () => {
     const keys = await submitRows('may', 'pending', 1);
-    await openPage('');
+    await openPage('overview');
     await page.locator('.notice a[href="#/rejected"]').first().click();
     await getRow(keys[0]).getByText('422').waitFor();
     await saveScreenshot('rejected');
@@ -243,9 +244,11 @@ test('the payday shows a held run and one that owes a wage', async () => {
   await submitRows('settled-today', 'paid', 1);
   await runWithBankSetting('decline_probability', () => submitRows('declined-today', 'declined', 1));
 
-  await openPage('payday');
+  await openPage('');
 
-  await getRow('next-week').getByText('scheduled').waitFor();
+  await getCard('Scheduled').getByText('next-week').waitFor();
+  await waitForTile('Held', '1');
+  await page.getByRole('img', { name: "The day's payouts against the cut-off" }).waitFor();
   await getRow('declined-today').waitFor();
   assert.equal(await getRow('settled-today').count(), 0);
   await saveScreenshot('payday');
@@ -253,8 +256,59 @@ test('the payday shows a held run and one that owes a wage', async () => {
   await page.getByText('The run is scheduled').waitFor();
 });
 
-test('says that a switchover pins the primary', async () => {
+/** Has a client's file for the employer acme admitted, and submits its first `submittedCount` rows. */
+async function submitFile(payRunId, rowCount, submittedCount) {
+  const sendAsClient = (path, body) => send(path, body, CLIENT_TOKEN);
+  const payouts = Array.from({ length: rowCount }, (_, index) => ({
+    idempotency_key: `${payRunId}-${nextAccountNumber}`,
+    account_id: `worker-${index}`,
+    amount_minor: AMOUNT_MINOR,
+    currency: 'USD',
+    pay_run_id: payRunId,
+    destination: { routing_number: '011000015', account_number: `${nextAccountNumber++}`, holder_name: 'Zoë Example' },
+  }));
+  const { pay_file_id } = await sendAsClient('/v1/pay-files', { pay_run_id: payRunId, add_rows: true });
+  await sendAsClient(`/v1/pay-files/${pay_file_id}/rows`, { first_row_index: 0, payouts });
+  await sendAsClient(`/v1/pay-files/${pay_file_id}/seal`, { row_count: rowCount });
+  await sendAsClient('/v1/payout-batches', { payouts: payouts.slice(0, submittedCount) });
+  return payouts.map((payout) => payout.idempotency_key);
+}
+
+test('an approver approves only the rows that the dialog has shown', async () => {
+  await send('/v1/employers/acme', { expected_version: 0, approval_thresholds: [] });
+  const [firstKey] = await submitFile('bonus', 30, 29);
+  await getButton('Sign out').click();
+  await signIn(APPROVER_TOKEN);
   await openPage('');
+  await getButton('Review', getRow('bonus')).click();
+  await getButton('Next', dialog).click();
+  await dialog.getByText('Rows 26 to 30 of 30 rows').waitFor();
+  await saveScreenshot('review', false);
+  assert.deepEqual(await page.locator('nav a').allTextContents(), ['Payday', 'Pay runs']);
+
+  await submitFile('bonus', 1, 1);
+  await submitDialog('Approve');
+  await dialog.getByText('The digest is not that of the held rows').waitFor();
+  await getButton('Cancel', dialog).click();
+  await getRow('bonus').getByText('31', { exact: true }).waitFor();
+  await getButton('Review', getRow('bonus')).click();
+  await submitDialog('Approve');
+  await page.getByText('No run awaits an approval.').waitFor();
+  await getCard('Not fully paid').getByText('1 row not submitted').waitFor();
+
+  await getButton('Sign out').click();
+  await signIn(OPERATOR_TOKEN);
+  await waitForState([`e7q2xk9-acme.${firstKey}`], 'paid');
+  await openPage(`search?search=e7q2xk9-acme.${firstKey}`);
+  await getButton('Evidence').click();
+  const events = dialog.getByLabel('History').getByRole('listitem');
+  await events.last().waitFor();
+  assert.match((await events.allTextContents()).join('|'), /^Created by clerk.*\|Approved by boss.*\|Released.*\|Paid.* UTC$/);
+  await saveScreenshot('history', false);
+});
+
+test('says that a switchover pins the primary', async () => {
+  await openPage('overview');
   await getButton('Switch over').first().click();
   await dialog.getByText('A new primary outside east is pinned').waitFor();
 });
@@ -271,7 +325,7 @@ test('keeps the token through a failed request during a reload', async () => {
 test('says why it signs out when the token is refused', async () => {
   await page.evaluate(() => sessionStorage.setItem('payoutdb-token', 'revoked'));
   await page.getByText('the router no longer accepts your token').waitFor();
-  await page.getByLabel('Operator or auditor token').waitFor();
+  await page.getByLabel('Operator, auditor or approver token').waitFor();
 });
 
 test('had no script error, policy violation or outside request', () => assert.deepEqual(defects, []));

@@ -51,6 +51,8 @@ test("leads from the router's root to the incident", async () => {
   await signIn(OPERATOR_TOKEN);
   await page.getByText('Shards 0,1: Payments wait for a sign-off.').waitFor();
   await page.getByRole('link', { name: 'Open incident' }).waitFor();
+  await checkScreen('payday');
+  await openPage('Overview');
   await checkScreen('overview');
   await page.goto(`${PAYOUTDB_URL}/console#/incidents/incident-s1-e2`);
   await page.getByText('Rows 1 to 25 of 61 payouts').waitFor();
@@ -146,7 +148,7 @@ test('refreshes an open table', async () => {
   await rows.getByText('pending').waitFor();
 
   const otherTab = await page.context().newPage();
-  await otherTab.goto(PAYOUTDB_URL);
+  await otherTab.goto(`${PAYOUTDB_URL}/console#/overview`);
   await signIn(OPERATOR_TOKEN, otherTab);
   await getButton('Resume all', otherTab).click();
   await submitDialog('Resume', otherTab);
@@ -198,7 +200,7 @@ test('marks the page as out of date while its router hangs, and links to the oth
   try {
     await banner.waitFor();
     assert.match(await banner.textContent(), /has not answered for \d\.\d s/);
-    assert.equal(await banner.getByRole('link').getAttribute('href'), `${OTHER_ROUTER_URL}/console#/`);
+    assert.equal(await banner.getByRole('link').getAttribute('href'), `${OTHER_ROUTER_URL}/console#/overview`);
     await checkScreen('out-of-date');
   } finally {
     process.kill(Number(ROUTER_PID), 'SIGCONT');

@@ -4,6 +4,7 @@ import { createResumeButton } from './cluster-actions.js';
 import { createLink, createNotice, createUserText, getTone } from './components.js';
 import { html } from './dom.js';
 import { getIncidentLink, UNRESOLVED_FILTER, countPayouts } from './incident-model.js';
+import { parseLocation } from './location.js';
 import { countMissingSalvage } from './salvage-dialog.js';
 import { isOutOfDate, store } from './store.js';
 
@@ -17,6 +18,7 @@ function createIncidentLink(predicate) {
 
 const createOpenIncidentLink = () => createIncidentLink((incident) => incident.state !== 'signed_off');
 const createSitesLink = () => createLink('#/cluster', 'Sites');
+const createPaydayLink = () => parseLocation().path !== '' && createLink('#/', 'Review');
 
 const ACTIONS_BY_CODE = {
   awaiting_sign_off: createOpenIncidentLink,
@@ -28,8 +30,9 @@ const ACTIONS_BY_CODE = {
   settlement_overdue: () => createLink('#/owed?state=overdue', 'Review'),
   unpaid_payouts: () => createLink('#/owed', 'Review'),
   rejected_payouts: () => createLink('#/rejected', 'Review'),
-  pay_runs_overdue: () => createLink('#/payday', 'Review'),
-  releases_delayed: () => createLink('#/payday', 'Review'),
+  pay_runs_overdue: createPaydayLink,
+  pay_runs_incomplete: createPaydayLink,
+  releases_delayed: createPaydayLink,
   salvaged_payouts: () => createIncidentLink(({ ledgers }) => countMissingSalvage(ledgers) > 0),
   receipt_conflict: () => createLink('#/receipts', 'Review'),
   unexplained_receipts: () => createLink('#/receipts', 'Review'),

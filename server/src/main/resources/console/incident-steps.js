@@ -234,7 +234,7 @@ export function listSteps(incident, showEntries) {
       pendingCount > 0
         ? `${formatNoun(pendingCount, 'payout')} of the gap still wait, and the cluster is not known to be healthy.`
         : 'This incident needs nothing more, but the cluster is not known to be healthy.';
-    steps.push({ tone: 'warning', title: 'Check the cluster', text, action: createLink('#/', 'Open overview') });
+    steps.push({ tone: 'warning', title: 'Check the cluster', text, action: createLink('#/overview', 'Open overview') });
   }
   const text =
     pendingCount > 0

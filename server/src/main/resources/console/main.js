@@ -18,12 +18,13 @@ import { mountOverviewPage } from './overview-page.js';
 import { mountPayRunPage } from './pay-run-page.js';
 import { mountPaydayPage } from './payday-page.js';
 import { mountReceiptPage } from './receipt-page.js';
-import { isOutOfDate, startPolling, store } from './store.js';
+import { isApprover, isOutOfDate, startPolling, store } from './store.js';
 
 /** `mount(container, argument)` builds a page. It may return a function that updates it after each poll. */
 const PAGES = [
+  { path: '', label: 'Payday', mount: mountPaydayPage, isForApprovers: true },
   {
-    path: '',
+    path: 'overview',
     label: 'Overview',
     mount: mountOverviewPage,
     getAlertCount: () => store.health?.conditions.filter(({ severity }) => severity === 'critical').length,
@@ -43,8 +44,7 @@ const PAGES = [
   { path: 'owed', label: 'Owed', mount: mountOwedPage },
   { path: 'rejected', label: 'Rejected', mount: mountRejectedPage },
   { path: 'receipts', label: 'Receipts', mount: mountReceiptPage },
-  { path: 'payday', label: 'Payday', mount: mountPaydayPage },
-  { path: 'pay-runs', label: 'Pay runs', mount: mountPayRunPage },
+  { path: 'pay-runs', label: 'Pay runs', mount: mountPayRunPage, isForApprovers: true },
   { path: 'search', label: 'Search', mount: mountSearchPage },
   { path: 'cluster', label: 'Cluster', mount: mountClusterPage },
   { path: 'actions', label: 'Action log', mount: mountActionPage },
@@ -57,6 +57,7 @@ const [header, banners, main] = ['header', 'banners', 'main'].map((id) => docume
 let currentPage = null;
 let updatePage = null;
 
+const listPages = () => PAGES.filter((page) => page.isForApprovers || !isApprover());
 const createBrand = () => html('span.brand', html('img', { src: '/console/icon.svg', alt: '' }), 'payoutdb');
 
 /** The reload ends all polls. `message` is for the sign-in form that follows it. */
@@ -104,7 +105,7 @@ function render() {
   updateChildren(
     header,
     createBrand(),
-    html('nav', PAGES.map(createNavigationLink)),
+    html('nav', listPages().map(createNavigationLink)),
     html(`span.connection.${isOutOfDate() ? 'stale' : 'live'}`, store.health?.router),
     html('span', { title: `Role: ${store.credential.role}` }, store.credential.name),
     createSignOutButton(),
@@ -124,7 +125,7 @@ function render() {
 
 function navigate() {
   const { path, argument } = parseLocation();
-  currentPage = PAGES.find((page) => page.path === path) ?? PAGES[0];
+  currentPage = listPages().find((page) => page.path === path) ?? PAGES[0];
   document.title = `${currentPage.label} · payoutdb`;
   document.querySelector('dialog')?.close();
   const container = html('div.stack');
@@ -149,7 +150,7 @@ function showSignInForm(message) {
       'form.card.sign-in',
       { onsubmit: handleSubmit },
       createBrand(),
-      html('label', 'Operator or auditor token', input),
+      html('label', 'Operator, auditor or approver token', input),
       html('p.error', { role: 'alert' }, message),
       html('button.primary', 'Sign in'),
       html('p.muted', 'The token stays in this tab, and is forgotten when you close it.'),
@@ -177,14 +178,17 @@ async function signIn() {
     return error.status === 401 ? rejectToken('This token is unknown or revoked.') : retrySignIn(error);
   }
   if (store.credential.role === 'client') {
-    return rejectToken('This is a client token. The console needs an operator or auditor.');
+    return rejectToken('This is a client token. The console needs an operator, auditor or approver.');
   }
   if (store.credential.role === 'auditor' && store.credential.employers.length > 0) {
     return rejectToken('This token is limited to employers. The console shows the whole cluster.');
   }
+  if (isApprover() && (store.credential.employers.length > 1 || store.credential.employers.includes('*'))) {
+    return rejectToken('This token has several employers. Approve with payoutdb pay-run approve --employer.');
+  }
   addEventListener('hashchange', navigate);
   navigate();
-  startPolling(render);
+  if (!isApprover()) startPolling(render);
 }
 
 if (getToken()) signIn();

@@ -21,8 +21,8 @@ async function readItems(pages, itemCount, isCancelled) {
   return { ...list, complete: true };
 }
 
-/** Identifies a receipt or a payout, whose rows have buttons and move as the list changes. */
-const getItemKey = (item) => (item.sequence ? `${item.shard}-${item.sequence}` : item.idempotency_key);
+/** Identifies a receipt, a payout or a pay run, whose rows have buttons and move as the list changes. */
+const getItemKey = (item) => (item.sequence ? `${item.shard}-${item.sequence}` : (item.idempotency_key ?? item.pay_run_id));
 
 export class PagedTable {
   element = html('div.paged');
@@ -82,7 +82,7 @@ export class PagedTable {
     const isReliable = !this.#error && unavailableShards.length === 0;
     const summary = isReliable && (complete ? summarize(items) : this.#source.getSummary?.());
     const createMoveButton = (label, enabled, newStart) =>
-      html('button', { disabled: this.#loading || !enabled, onclick: () => this.#moveTo(newStart) }, label);
+      html('button', { type: 'button', disabled: this.#loading || !enabled, onclick: () => this.#moveTo(newStart) }, label);
     this.element.setAttribute('aria-busy', this.#loading);
     updateChildren(
       this.element,

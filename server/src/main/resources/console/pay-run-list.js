@@ -7,13 +7,14 @@ import { formatCount, formatNoun } from './format.js';
 import { countPayouts, filterTotals } from './incident-model.js';
 import { PagedTable } from './paged-table.js';
 
-function createCells({ pay_run_id, employer, has_cancellation, totals, owed }) {
+function createCells({ pay_run_id, employer, has_cancellation, missing_count, totals, owed }) {
   return [
     html(
       'td.code.wrapped',
       createPayRunLink(pay_run_id),
       ' ',
       has_cancellation && createBadge('cancelled'),
+      missing_count > 0 && html('span.badge.danger', `${formatNoun(missing_count, 'row')} not submitted`),
       employer !== 'default' && html('div.muted', `employer ${employer}`),
     ),
     [filterTotals(totals, { state: 'paid' }), owed].map((selected) => [

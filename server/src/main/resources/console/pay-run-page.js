@@ -19,6 +19,7 @@ import { countPayouts, filterTotals, STATES } from './incident-model.js';
 import { createCancellationResult, getCancellationTitle, getPayRunPath, openCancelDialog } from './pay-run-cancellation.js';
 import { createPayRunTable, showPayRuns } from './pay-run-list.js';
 import { createPayoutTable } from './payout-table.js';
+import { createReviewButton } from './review-dialog.js';
 import { pollWhileShown } from './store.js';
 
 function* listNotices(run) {
@@ -35,8 +36,9 @@ function* listNotices(run) {
     const { state, release_at } = run.hold;
     yield {
       tone: state === 'scheduled' ? 'info' : 'warning',
-      title: state === 'scheduled' ? 'The run is scheduled' : 'The run awaits an approval: see payoutdb pay-run review',
+      title: state === 'scheduled' ? 'The run is scheduled' : 'The run awaits an approval',
       text: release_at && `Its release time is ${formatDateTime(release_at)}.`,
+      action: state === 'awaiting_approval' && createReviewButton(run.hold),
     };
   }
   if (run.corrects?.length > 0) {

@@ -1,9 +1,10 @@
 // One payout's evidence.
 
+import { getJson } from './api.js';
 import { createBadge, createFacts, createPayRunLink, createUserText } from './components.js';
 import { createCloseButton, openDialog } from './dialog.js';
 import { html } from './dom.js';
-import { formatCount, formatDateTime, formatLabel, formatMoney, formatNoun } from './format.js';
+import { capitalize, formatCount, formatDateTime, formatLabel, formatMoney, formatNoun } from './format.js';
 
 const STATE_EXPLANATIONS = {
   pending: 'It has no receipt yet. The bank may already have the request.',
@@ -85,6 +86,27 @@ export function listIdentityFacts(payout) {
   ];
 }
 
+function createEventItem({ event, time, actor, reason, detail }) {
+  const notes = [reason, detail].filter(Boolean).map((text) => html('div.muted', createUserText(text)));
+  return html(
+    'li',
+    html('div', capitalize(formatLabel(event)), actor && [' by ', createUserText(actor)], notes),
+    html('span.muted', time ? formatDateTime(time) : 'time not stored'),
+  );
+}
+
+function createHistory({ idempotency_key }) {
+  const list = html('ul.timeline', { 'aria-label': 'History' });
+  // A browser removes "." and ".." from a path.
+  if (!/^\.\.?$/.test(idempotency_key)) {
+    getJson(`/v1/payouts/${encodeURIComponent(idempotency_key)}/history`).then(
+      ({ events }) => list.append(...events.map(createEventItem)),
+      (error) => list.replaceWith(html('p.error', `The history is unavailable. ${error.message}`)),
+    );
+  }
+  return [html('strong', 'History'), list];
+}
+
 export function openEvidenceDialog(payout) {
   const { commit, destination, gap, resolution } = payout;
   openDialog(
@@ -130,6 +152,7 @@ export function openEvidenceDialog(payout) {
       ['Created', formatDateTime(payout.created_at)],
       ['Updated', `${formatDateTime(payout.updated_at)}, version ${payout.version}`],
     ]),
+    createHistory(payout),
     html('footer', createCloseButton('Close')),
   );
 }

@@ -27,8 +27,12 @@ export const store = {
 };
 
 export const isOperator = () => store.credential.role === 'operator';
+/** An approver may read pay runs, and nothing about the cluster. */
+export const isApprover = () => store.credential.role === 'approver';
+export const mayApprove = () => isOperator() || isApprover();
 
-export const isOutOfDate = () => store.errors.has(loadHealth) || Date.now() - store.healthAtMs > MAX_HEALTH_AGE_MS;
+export const isOutOfDate = () =>
+  !isApprover() && (store.errors.has(loadHealth) || Date.now() - store.healthAtMs > MAX_HEALTH_AGE_MS);
 
 /** Returns the highest of `lagsMs`, or null if there is none or one is unknown. */
 export const getWorstLagMs = (lagsMs) => (lagsMs.length === 0 || lagsMs.includes(null) ? null : Math.max(...lagsMs));

@@ -131,5 +131,14 @@ class EmployerIT extends AbstractPayFileTest {
                 "--wait",
                 "--wait-timeout=8",
                 "--release-at=" + Instant.now().plusSeconds(12));
+
+        assertThat(runCommand(0, "payout", "~fri-1", "--history", "--employer=dated", "--json")
+                        .parseJson()
+                        .findValuesAsText("event"))
+                .startsWith("created")
+                .endsWith("paid");
+        assertThat(runCommand(0, "payout", "~fri-1", "--history", "--employer=dated")
+                        .output())
+                .contains("created", "paid");
     }
 }

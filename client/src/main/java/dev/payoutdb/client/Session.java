@@ -7,6 +7,7 @@ import dev.payoutdb.client.model.Hold;
 import dev.payoutdb.client.model.PayFile;
 import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutEvent;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
 import java.time.Duration;
@@ -136,6 +137,15 @@ public final class Session {
                 ApiRequest.addParameter("/v1/payouts/" + ApiRequest.encode(idempotencyKey), "account_id", accountId),
                 Payout.class);
     }
+
+    /** Returns what has happened to a payout, oldest first. It fails with {@code not_found} for an unknown key. */
+    public List<PayoutEvent> getPayoutHistory(String idempotencyKey) {
+        String target = "/v1/payouts/" + ApiRequest.encode(idempotencyKey) + "/history";
+        return executor.execute(new ApiRequest(ApiRequest.Kind.READ, target, null), tokens, PayoutHistory.class)
+                .events();
+    }
+
+    private record PayoutHistory(List<PayoutEvent> events) {}
 
     /** Reads any number of payouts. Returns their results in order, with the error {@code not_found} for an unknown key. */
     public List<Result> lookUpPayouts(List<String> idempotencyKeys) {

@@ -21,6 +21,8 @@ public final class AdminRequests {
                 || request.getPayFile().hasGetEmployer()
                 || request.getPayFile().hasListEmployers()
                 || request.getPayFile().hasListRuns()
+                || request.getPayFile().hasGetHold()
+                || request.hasListProgress()
                 || request.getPayFile().hasListHeldRows()
                 || request.getPayFile().hasListHeldRuns()
                 || (request.hasPayRun()

@@ -38,7 +38,14 @@ final class PayRunPrinter {
 
     private static Table createTable(List<ListedPayRun> runs) {
         boolean hasTimes = runs.getFirst().payTime() != null;
-        Table table = new Table("PAY RUN", ">PAID", ">OWED", "CANCELLED", "EMPLOYER", hasTimes ? "PAY TIME" : "");
+        Table table = new Table(
+                "PAY RUN",
+                ">PAID",
+                ">OWED",
+                "CANCELLED",
+                "EMPLOYER",
+                hasTimes ? "PAY TIME" : "",
+                hasTimes ? ">MISSING" : "");
         for (ListedPayRun run : runs) {
             table.addRow(
                     run.payRunId(),
@@ -48,7 +55,8 @@ final class PayRunPrinter {
                     run.employer(),
                     run.payTime() == null
                             ? ""
-                            : run.payTime().truncatedTo(ChronoUnit.SECONDS).toString());
+                            : run.payTime().truncatedTo(ChronoUnit.SECONDS).toString(),
+                    run.missingCount() == null ? "" : Text.formatCount(run.missingCount()));
         }
         return table;
     }

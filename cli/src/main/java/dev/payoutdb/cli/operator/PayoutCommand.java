@@ -11,6 +11,7 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.Session;
 import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,11 +39,19 @@ public final class PayoutCommand extends OperatorCommand {
             description = "The most payouts of an account to show. Default: ${DEFAULT-VALUE}.")
     private int limit;
 
+    @Option(names = "--history", description = "Show the events of one KEY, with their times and actors.")
+    private boolean showsHistory;
+
     @Override
     protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
         checkUsage(keys.isEmpty() == (accountId != null), "Give either KEY or --account");
         checkUsage(limit >= 1, "--limit must be at least 1");
         Session session = client.openSession().withMaxStaleness(Duration.ZERO);
+        if (showsHistory) {
+            checkUsage(keys.size() == 1, "--history takes one KEY");
+            printHistory(session.getPayoutHistory(keys.getFirst()), terminal);
+            return ExitCodes.OK;
+        }
         List<Payout> payouts = new ArrayList<>();
         if (accountId != null) {
             session.listAccountPayouts(accountId).stream().limit(limit).forEach(payouts::add);
@@ -57,6 +66,17 @@ public final class PayoutCommand extends OperatorCommand {
             terminal.printTable(createTable(payouts));
         }
         return payouts.size() < keys.size() ? ExitCodes.NOT_FOUND : ExitCodes.OK;
+    }
+
+    private void printHistory(List<PayoutEvent> events, Terminal terminal) {
+        if (json) {
+            terminal.printJson(Map.of("events", events));
+            return;
+        }
+        Table table = new Table("TIME", "EVENT", "ACTOR", "REASON", "DETAIL");
+        events.forEach(
+                event -> table.addRow(event.time(), event.event(), event.actor(), event.reason(), event.detail()));
+        terminal.printTable(table);
     }
 
     static Table createTable(List<Payout> payouts) {

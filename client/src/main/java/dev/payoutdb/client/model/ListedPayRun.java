@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param payTime when its first file was to be paid, in a list by time
  * @param hasCancellation whether a shard has the run's cancellation
+ * @param missingCount at least this many rows of its files have no payout. Null in a list by ID, or if a shard is unavailable.
  * @param totals all payouts by state, replacements included
  * @param owed the payouts that are pending or uncertain, or have failed and need a replacement
  */
@@ -17,5 +18,6 @@ public record ListedPayRun(
         String employer,
         @Nullable Instant payTime,
         boolean hasCancellation,
+        @Nullable Long missingCount,
         List<Total> totals,
         List<Total> owed) {}

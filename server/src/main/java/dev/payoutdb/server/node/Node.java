@@ -33,8 +33,10 @@ import dev.payoutdb.server.node.shard.ForkDetector;
 import dev.payoutdb.server.node.shard.HistoryGuard;
 import dev.payoutdb.server.node.shard.LoadCounter;
 import dev.payoutdb.server.node.shard.ObserverTable;
+import dev.payoutdb.server.node.shard.ProgressSamples;
 import dev.payoutdb.server.node.shard.RefusalTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
+import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.apply.StateMachine;
 import dev.payoutdb.server.node.writes.WriteHandler;
@@ -103,6 +105,7 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 new ForkDetector(() -> log.getPointAt(log.getCommittedPosition()), environment.loop()::monotonicMillis),
                 new ObserverTable(environment),
                 new LoadCounter(),
+                new ProgressSamples(),
                 RefusalTimes.observeState(stateMachine.getState(), environment.loop()::monotonicMillis));
         nodeScope = context.createScope();
         roleScope = context.createScope();
@@ -196,6 +199,10 @@ public final class Node implements ReadHost, FailureDetector.Host {
         context.stateMachine().writeIfDue();
         logServer.answerFetches();
         snapshotServer.closeIdleSessions();
+        if (context.getState().permits(ShardOperation.READ_ROWS)) {
+            context.progress()
+                    .addSample(context.getWallClockMs(), context.getState().getHeader());
+        }
         if (role instanceof Follower) {
             stateRepair.repairIfDamaged();
         } else if (role instanceof Primary primary && primary.isActive()) {

@@ -409,6 +409,11 @@ final class Primary implements NodeRole, WitnessRetention {
                         open.sendReply(ReissueChecker.checkReissues(state, appender, request.getCheckReissues()))));
             case LIST_CHANGES, LIST_PAYOUTS ->
                 listingQueue.addAsynchronous(onComplete -> listPage(request, open::sendReply, onComplete));
+            case LIST_PROGRESS ->
+                open.sendReply(AdminReply.newBuilder()
+                        .setResult(AdminResult.getDefaultInstance())
+                        .setProgress(context.progress()
+                                .listCounts(request.getListProgress(), context.getWallClockMs(), state.getHeader())));
             default -> open.sendReply(listings.list(request));
         }
     }

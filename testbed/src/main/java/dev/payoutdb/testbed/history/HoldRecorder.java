@@ -140,6 +140,13 @@ public final class HoldRecorder implements AutoCloseable {
     public Verdict extendVerdict(Verdict verdict) {
         Violations violations = new Violations();
         verdict.violations().forEach(violations::add);
+        listViolations().forEach(violations::add);
+        return new Verdict(violations.toList(), verdict.counts(), verdict.receiptLatency());
+    }
+
+    /** The traffic must have stopped. */
+    public List<Violation> listViolations() {
+        Violations violations = new Violations();
         runsById.forEach((payRunId, run) -> run.checkArrivals(
                 call(provider, "/v1/receipts/lookup", Map.of("idempotency_keys", run.keys()))
                         .required("receipts")
@@ -151,7 +158,7 @@ public final class HoldRecorder implements AutoCloseable {
                                 Comparators::min)),
                 listKeys(payRunId, "uncertain"),
                 violations));
-        return new Verdict(violations.toList(), verdict.counts(), verdict.receiptLatency());
+        return violations.toList();
     }
 
     private static JsonNode call(RetryingHttpClient client, String path, @Nullable Object body) {

@@ -1,6 +1,9 @@
 package dev.payoutdb.testbed.api;
 
+import static dev.payoutdb.testbed.api.EmployerCases.addCredential;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.payoutdb.server.security.Role;
 import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import dev.payoutdb.testbed.cluster.ClusterFile;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
@@ -24,10 +27,18 @@ class ConsolePayRunsIT {
             NodeProject.runBrowserScript(
                     "test-pay-runs",
                     Map.of(
-                            "PAYOUTDB_URL", api.client.url(),
-                            "OPERATOR_TOKEN", api.operator.token(),
-                            "PROVIDER_URL", file.providerUrl(),
-                            "PROVIDER_TOKEN", file.providerToken()));
+                            "PAYOUTDB_URL",
+                            api.client.url(),
+                            "OPERATOR_TOKEN",
+                            api.operator.token(),
+                            "CLIENT_TOKEN",
+                            addCredential(api, "clerk", Role.CLIENT, "acme").token(),
+                            "APPROVER_TOKEN",
+                            addCredential(api, "boss", Role.APPROVER, "acme").token(),
+                            "PROVIDER_URL",
+                            file.providerUrl(),
+                            "PROVIDER_TOKEN",
+                            file.providerToken()));
         }
     }
 

@@ -114,6 +114,7 @@ abstract class EmployerCases {
                 entry("getEmployer", new Call(ids.employer())),
                 entry("getPayout", new Call(ids.key())),
                 entry("getPayout", new Call(ids.key(), "?account_id=" + ids.account(), Map.of())),
+                entry("getPayoutHistory", new Call(ids.key())),
                 entry("lookUpPayouts", new Call("", keys)),
                 entry("getAccount", new Call(ids.account())),
                 entry("listAccountPayouts", new Call(ids.account())),

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
+import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.security.Role;
 import java.io.IOException;
 import java.time.DayOfWeek;
@@ -40,6 +42,16 @@ abstract class HoldCases {
         List<ObjectNode> payouts = ApiFixture.createPayRun(payRunId, 3);
         payouts.forEach(payout -> payout.put(field, value.toString()));
         return payouts;
+    }
+
+    /** Returns each event with its actor, and asserts that it has a time. */
+    private static List<String> describeHistory(ContractClient client, String key) {
+        JsonNode events = client.getJson("/v1/payouts/" + key + "/history").get("events");
+        assertThat(events).allMatch(event -> event.get("time").isTextual());
+        return Streams.stream(events)
+                .map(event ->
+                        event.get("event").asText() + " " + event.get("actor").asText())
+                .toList();
     }
 
     @Test
@@ -97,6 +109,8 @@ abstract class HoldCases {
                 .expectStatus(200);
         assertThat(cancelled.get("stopped_count").asInt()).isEqualTo(3);
         assertThat(cancelled.at("/hold/state").asText()).isEqualTo("cancelled");
+        assertThat(describeHistory(moving, "weekend-0"))
+                .containsExactly("created moving-clerk", "cancelled moving-clerk");
         assertThat(moving.listAll("/v1/held-pay-runs?limit=1")).isEmpty();
     }
 
@@ -144,6 +158,19 @@ abstract class HoldCases {
         awaitPaid(clerk, "reviewed");
         assertThat(clerk.getJson("/v1/payouts/reviewed-0").get("wage_status").asText())
                 .isEqualTo("replaced");
+        assertThat(describeHistory(clerk, "reviewed-0"))
+                .containsExactly(
+                        "created careful-clerk",
+                        "cancelled " + ReplacementRules.AMENDMENT.getActor(),
+                        "replaced careful-clerk");
+        assertThat(describeHistory(clerk, "amended"))
+                .containsExactly("created careful-clerk", "approved careful-approver", "released null", "paid null");
+        assertThat(api.auditor
+                        .getJson("/v1/payout-progress")
+                        .get("samples")
+                        .findValuesAsText("finished_count")
+                        .getLast())
+                .isNotEqualTo("0");
     }
 
     @Test

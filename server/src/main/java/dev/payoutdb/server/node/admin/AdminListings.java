@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.ChangeListing;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.ReceiptLogStateOrBuilder;
@@ -118,11 +119,24 @@ public final class AdminListings {
         }
         List<StoredOperatorAction> actions =
                 state.scanActions(afterPosition, Math.clamp(listing.getLimit(), 1, MAX_PAGE_ROWS));
-        reply.addAllActions(actions);
+        actions.stream()
+                .filter(stored -> listing.getIdempotencyKey().isEmpty() || namesPayout(stored.getAction(), listing))
+                .forEach(reply::addActions);
         if (!actions.isEmpty()
                 && !state.scanActions(actions.getLast().getPosition(), 1).isEmpty()) {
             reply.setNextPosition(actions.getLast().getPosition());
         }
+    }
+
+    private static boolean namesPayout(OperatorAction action, ActionListing listing) {
+        return action.hasCancelPayRunId()
+                ? action.getCancelPayRunId().equals(listing.getPayRunId())
+                : Stream.of(
+                                action.getCancelIdempotencyKey(),
+                                action.getWriteOffIdempotencyKey(),
+                                action.getResolve().getIdempotencyKey(),
+                                action.getSettleConflict().getIdempotencyKey())
+                        .anyMatch(listing.getIdempotencyKey()::equals);
     }
 
     private void listPayouts(PayoutListing listing, AdminReply.Builder reply) {

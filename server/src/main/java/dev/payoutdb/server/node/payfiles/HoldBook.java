@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.proto.HoldQuery;
 import dev.payoutdb.core.proto.RunHoldView;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.StoredRunHold;
@@ -160,6 +161,16 @@ final class HoldBook {
         return hold.getReleasesList().stream()
                 .filter(release -> release.getHoldId() == holdId)
                 .findFirst();
+    }
+
+    /** Returns the release of the hold, or else only its approval so far. */
+    StoredRunHold.Release describeRelease(HoldQuery.Question question) {
+        StoredRunHold hold = getHold(question.getPayRunId());
+        StoredRunHold.Release.Builder open = StoredRunHold.Release.newBuilder();
+        if (hold.hasApproval() && hold.getOpenIdsList().contains(question.getHoldId())) {
+            open.setApproval(hold.getApproval());
+        }
+        return findRelease(hold, question.getHoldId()).orElseGet(open::build);
     }
 
     static boolean hasId(StoredRunHold hold, long holdId) {

@@ -276,9 +276,10 @@ final class Holds {
     private StoredRunHold releaseHold(
             String payRunId, StoredRunHold before, StoredRunHold.Builder hold, boolean isApproval) {
         for (long holdId : before.getOpenIdsList()) {
-            hold.addReleases(StoredRunHold.Release.newBuilder()
+            StoredRunHold.Release.Builder release = StoredRunHold.Release.newBuilder()
                     .setHoldId(holdId)
-                    .setReleasedAtMs(commitLog.getEstimatedTimeMs()));
+                    .setReleasedAtMs(commitLog.getEstimatedTimeMs());
+            hold.addReleases(hold.hasApproval() ? release.setApproval(hold.getApproval()) : release);
         }
         rows.awaitCommit(() -> server.announceHolds(before.getOpenIdsList(), isApproval));
         releaseCheck.addRun(payRunId);

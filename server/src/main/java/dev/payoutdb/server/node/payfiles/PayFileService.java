@@ -157,6 +157,7 @@ public final class PayFileService {
         } else if (request.hasListEmployers()
                 || request.hasListRuns()
                 || request.hasGetEmployer()
+                || request.hasGetHold()
                 || request.hasListHeldRuns()) {
             commitLog.confirmEpoch(
                     () -> rows.queueTask(WageClaims.PAGE_ROW_COUNT, () -> answerListing(request, reply)));
@@ -200,6 +201,8 @@ public final class PayFileService {
             content = employers.listEmployers(request.getListEmployers());
         } else if (request.hasListHeldRuns()) {
             content = HeldRows.listRuns(homes.holds.getBook(), request.getEmployer(), request.getListHeldRuns());
+        } else if (request.hasGetHold()) {
+            content = PayFileReply.newBuilder().setRelease(homes.holds.getBook().describeRelease(request.getGetHold()));
         } else if (request.hasListRuns()) {
             content = PayTimeIndex.listRuns(homes, request.getEmployer(), request.getListRuns());
         } else {

@@ -31,6 +31,7 @@ public record ShardContext(
         ForkDetector forkDetector,
         ObserverTable observers,
         LoadCounter loadCounter,
+        ProgressSamples progress,
         RefusalTimes refusalTimes) {
 
     /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */

@@ -33,6 +33,8 @@ import dev.payoutdb.server.router.api.operator.ManifestEndpoints;
 import dev.payoutdb.server.router.api.operator.PayFileEndpoints;
 import dev.payoutdb.server.router.api.operator.PayRunEndpoints;
 import dev.payoutdb.server.router.api.operator.PayRunListEndpoint;
+import dev.payoutdb.server.router.api.operator.PayoutHistoryEndpoint;
+import dev.payoutdb.server.router.api.operator.ProgressEndpoint;
 import dev.payoutdb.server.router.api.operator.ReceiptEndpoints;
 import dev.payoutdb.server.router.api.operator.ReissueEndpoints;
 import dev.payoutdb.server.router.api.operator.ResolutionEndpoints;
@@ -79,6 +81,12 @@ final class Routes {
         table.addReissueRoutes(new ReissueEndpoints(client, router));
         table.addPayRunRoutes(new PayRunEndpoints(client));
         table.addHoldRoutes(new HoldEndpoints(client));
+        table.addGet(
+                "/v1/payouts/{idempotency_key}/history",
+                CLIENT_READ,
+                new PayoutHistoryEndpoint(client, router)::getHistory);
+        table.addGet(
+                "/v1/payout-progress", OPERATOR_READ, new ProgressEndpoint(environment, client)::getProgress, "since");
         table.addPayFileRoutes(new PayFileEndpoints(client));
         table.addEmployerRoutes(new EmployerEndpoints(client));
         table.addManifestRoutes(new ManifestEndpoints(client));

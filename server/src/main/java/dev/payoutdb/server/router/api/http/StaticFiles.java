@@ -53,6 +53,8 @@ public final class StaticFiles {
             "pay-run-list.js",
             "pay-run-page.js",
             "payday-page.js",
+            "payday-progress.js",
+            "review-dialog.js",
             "payout-actions.js",
             "payout-dialogs.js",
             "payout-table.js",

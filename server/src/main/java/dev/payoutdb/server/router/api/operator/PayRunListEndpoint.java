@@ -191,15 +191,19 @@ public final class PayRunListEndpoint {
             Exchange exchange, List<ListedRun> runs, @Nullable String nextCursor, ShardReplies<?> shards)
             throws IOException {
         boolean allowsPartial = exchange.getQuery().getBoolean("allow_partial");
-        exchange.replyArray("data", runs, PayRunListEndpoint::writePayRun, json -> {
-            json.writeStringField("next_cursor", nextCursor);
-            if (allowsPartial) {
-                shards.writeUnavailableShards(json);
-            }
-        });
+        exchange.replyArray(
+                "data",
+                runs,
+                (json, run) -> writePayRun(json, run, shards.refusals().isEmpty()),
+                json -> {
+                    json.writeStringField("next_cursor", nextCursor);
+                    if (allowsPartial) {
+                        shards.writeUnavailableShards(json);
+                    }
+                });
     }
 
-    private static void writePayRun(JsonGenerator json, ListedRun run) throws IOException {
+    private static void writePayRun(JsonGenerator json, ListedRun run, boolean isComplete) throws IOException {
         List<PayRunPage.Part> parts = run.parts();
         json.writeStartObject();
         json.writeStringField("pay_run_id", run.payRunId());
@@ -208,6 +212,15 @@ public final class PayRunListEndpoint {
         json.writeBooleanField(
                 "has_cancellation",
                 run.files().hasCancelledBy() || parts.stream().anyMatch(PayRunPage.Part::getCancelled));
+        long payoutCount = parts.stream()
+                .flatMap(part -> part.getTotalsList().stream())
+                .mapToLong(Total::getCount)
+                .sum();
+        JsonValues.writeOptionalNumber(
+                json,
+                "missing_count",
+                run.files().getPayTimeMs() != 0 && isComplete,
+                Math.max(0, run.files().getDeclaredKeyCount() - payoutCount));
         JsonValues.writeArray(json, "totals", sumTotals(parts, PayRunPage.Part::getTotalsList), JsonValues::writeTotal);
         JsonValues.writeArray(
                 json, "owed", sumTotals(parts, PayRunPage.Part::getOwedTotalsList), JsonValues::writeTotal);
