@@ -42,7 +42,7 @@ public final class ReleaseTimes {
                 && ReferenceData.standard().containsValue(HolidayCalendarId.of(calendarId));
     }
 
-    /** @param leadDayCount the banking days by which the release precedes a pay date */
+    /** Returns the release time, which precedes a pay date by {@code leadDayCount} banking days. */
     public static ReleaseTime resolveSchedule(PaySchedule schedule, EmployerSettings settings, int leadDayCount)
             throws InvalidPayoutException {
         ZoneId zone = ZoneId.of(getTimeZone(settings));

@@ -88,7 +88,7 @@ public enum Setting {
      * because not every payroll system reports one. Turn it on if yours does. See journal/pay-files.md.
      */
     REQUIRE_CONTROL_TOTAL(0, 0, 1),
-    /** The banking days by which the release of a run precedes its pay_date. 0 is for a bank that pays at once. */
+    /** The banking days by which the release of a run precedes its pay_date. 0 is for a bank that pays at once. With the adapter nacha, the default is 1. */
     BANK_LEAD_DAYS(0, 0, 10),
     /** How long a router tries to answer a read before it refuses. */
     READ_TIMEOUT_MS(2_000, 1, 50_000),

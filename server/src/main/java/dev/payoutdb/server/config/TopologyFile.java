@@ -1,6 +1,7 @@
 package dev.payoutdb.server.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.payoutdb.core.payout.NachaLimits;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
@@ -79,6 +80,10 @@ public record TopologyFile(
 
     public Topology toTopology() {
         Map<Setting, Long> overrides = new EnumMap<>(Setting.class);
+        if (NachaLimits.ADAPTER_NAME.equals(provider.adapter())) {
+            // An ACH entry settles on the banking day after its file.
+            overrides.put(Setting.BANK_LEAD_DAYS, 1L);
+        }
         settings.forEach((name, value) -> overrides.put(Setting.valueOf(name.toUpperCase(Locale.ROOT)), value));
         return new Topology(
                 clusterId,

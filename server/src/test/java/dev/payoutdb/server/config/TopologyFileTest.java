@@ -42,6 +42,20 @@ class TopologyFileTest {
     }
 
     @Test
+    void derivesTheLeadTimeFromTheAdapterUnlessItIsSet() throws IOException {
+        ObjectNode file = (ObjectNode) JSON.readTree(EXAMPLE.toFile());
+        assertThat(readLeadDayCount(file)).isZero();
+        file.withObjectProperty("provider").put("adapter", "nacha");
+        assertThat(readLeadDayCount(file)).isEqualTo(1);
+        file.withObjectProperty("settings").put("bank_lead_days", 2);
+        assertThat(readLeadDayCount(file)).isEqualTo(2);
+    }
+
+    private static long readLeadDayCount(ObjectNode file) throws IOException {
+        return TopologyJson.parse(JSON.writeValueAsBytes(file)).toTopology().getSetting(Setting.BANK_LEAD_DAYS);
+    }
+
+    @Test
     void convertsToTheProtocolTopology() throws IOException {
         Topology topology = TopologyFile.read(writeExampleWith("/settings/page_bytes", "4096"))
                 .toTopology();

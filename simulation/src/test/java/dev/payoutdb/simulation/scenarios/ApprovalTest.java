@@ -388,11 +388,15 @@ class ApprovalTest extends HoldScenario {
         PacketFilter queries = network.dropPackets(packet -> packet.envelope().hasWageQuery());
         approver.addEmployer(Employers.DEFAULT, SETTINGS, _ -> {});
         cluster.runFor(1_000);
+        // A repetition of the update would announce it too.
+        PacketFilter updates = network.dropPackets(
+                packet -> packet.envelope().getAdminRequest().hasPayFile());
         cluster.getPrimary(HOME_SHARD).crash();
         queries.remove();
         cluster.runFor(OBSERVATION_MS);
 
         assertError(writeWithoutRun(BOB), ErrorCode.INVALID_REQUEST);
+        updates.remove();
         removeDefaultThreshold();
     }
 }

@@ -168,6 +168,23 @@ class HeldKeyTest extends HoldScenario {
         assertPaymentCount(1, ANN, BOB);
     }
 
+    /** A cancelled run's row is still stored when it is submitted, and then takes its key. */
+    @Test
+    void paysTheOriginalOfAnAmendmentWithTheKeyOfACancelledRunsUnsubmittedRow() {
+        startPayroll(1);
+        List<PayoutSubmission> bonus =
+                List.of(ANN.withAmount(5).withAccountNumber("5550999").createRow("bonuses", USED_KEY));
+        List<PayoutSubmission> amendment = holdAmendableWage();
+        assertThat(runClient(createClient(bonus).killAfterRows(0)).isAdmitted()).isTrue();
+        cancelRun("bonuses");
+
+        runClient(createClient(amendment).killAfterRows(0));
+        payRows(bonus);
+        cluster.runFor(LEAD_MS + 10_000);
+
+        assertThat(bank.findReceipt(ANN.deriveKey("friday"))).isNotNull();
+    }
+
     @Test
     void reservesNoKeyInADryRun() {
         startPayroll(1);

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Held runs on real processes, of which the primary, its standby and one witness are an hour ahead. */
+/** Held runs on real processes, of which every node and one witness are an hour ahead. */
 class WrongClockIT extends AbstractClusterTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     /** The recorder's lead times repeat after seven runs of five payouts. */
@@ -38,10 +38,8 @@ class WrongClockIT extends AbstractClusterTest {
     @Test
     void releasesNoRunEarlyAcrossAFailover(@TempDir Path agentDirectory) throws IOException {
         String agentOption = FastClockAgent.createJvmOption(agentDirectory);
-        startCluster(createOptions()
-                .putJvmOptions(FIRST_PRIMARY, agentOption)
-                .putJvmOptions(FIRST_STANDBY, agentOption)
-                .putJvmOptions("witness-0-central", agentOption));
+        startCluster(
+                createOptions().putJvmOptions("node-*", agentOption).putJvmOptions("witness-0-central", agentOption));
         String token = cluster.addCredential("clerk", Role.CLIENT, List.of(HoldRecorder.EMPLOYER));
 
         try (HoldRecorder holds =

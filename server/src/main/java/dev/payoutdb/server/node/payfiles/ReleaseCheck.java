@@ -1,6 +1,5 @@
 package dev.payoutdb.server.node.payfiles;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.StoredRunFiles;
@@ -66,7 +65,9 @@ final class ReleaseCheck {
     }
 
     private void keepKey(ByteString key) {
-        firstKey = Comparators.min(firstKey, key, ByteString.unsignedLexicographicalComparator());
+        if (ByteString.unsignedLexicographicalComparator().compare(key, firstKey) < 0) {
+            firstKey = key;
+        }
     }
 
     private void startPass() {
