@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.PullStatus;
 import dev.payoutdb.core.proto.Receipt;
@@ -32,6 +33,9 @@ final class BatchSender {
     private static final long MAX_QUEUED_BYTES = 16 << 20;
     private static final long MAX_UNSETTLED_BYTES = 32 << 20;
 
+    /** This many receipts are encoded on another thread. A stalled loop loses permits, and delays the next request. */
+    private static final int MIN_BACKGROUND_RECEIPTS = 1_000;
+
     private static final long MAX_PREFETCH_WAIT_MS = 250;
     private static final long RATE_WINDOW_MS = 250;
 
@@ -61,6 +65,20 @@ final class BatchSender {
             long answerCount,
             int unwrittenCount,
             long sentAtMs) {}
+
+    /** What the gateway stores and reports of one written batch. */
+    private record Outcome(Batch batch, ReceiptStore.EncodedReceipts stored, PullStatus report) {
+        static Outcome create(Batch batch, List<Receipt> receipts) {
+            return new Outcome(
+                    batch,
+                    ReceiptStore.EncodedReceipts.create(receipts),
+                    PullStatus.newBuilder()
+                            .setPull(batch.pull().id())
+                            .setState(PullStatus.State.WRITTEN)
+                            .addAllReceipts(ReceiptStore.stripBodies(receipts))
+                            .build());
+        }
+    }
 
     private final Environment environment;
     private final BankProvider provider;
@@ -428,7 +446,7 @@ final class BatchSender {
 
     /** Returns whether {@code receipts} have exactly the keys of {@code request}. */
     private boolean completeBatches(Request request, List<Receipt> receipts) {
-        settleRequest(request);
+        List<List<Receipt>> receiptsByMember = new ArrayList<>();
         Map<String, List<Receipt>> receiptsByKey = HashMap.newHashMap(receipts.size());
         for (Receipt receipt : receipts) {
             receiptsByKey
@@ -448,14 +466,16 @@ final class BatchSender {
                 }
             }
             payoutCount += batch.getPayoutCount();
-            store.putReceipts(batch, batchReceipts);
-            getTable(batch).completeWrite(batch.pull().getSequence());
-            pullers.get(batch.pull().shard())
-                    .sendReport(PullStatus.newBuilder()
-                            .setPull(batch.pull().id())
-                            .setState(PullStatus.State.WRITTEN)
-                            .addAllReceipts(ReceiptStore.stripBodies(batchReceipts))
-                            .build());
+            receiptsByMember.add(batchReceipts);
+        }
+        List<Outcome> outcomes = new ArrayList<>();
+        Runnable encode = () -> Streams.zip(request.members().stream(), receiptsByMember.stream(), Outcome::create)
+                .forEach(outcomes::add);
+        if (receipts.size() < MIN_BACKGROUND_RECEIPTS) {
+            encode.run();
+            reportOutcomes(request, outcomes);
+        } else {
+            environment.loop().executeBlocking(encode, () -> reportOutcomes(request, outcomes));
         }
         countPayouts("receipt", payoutCount - missingCount);
         countPayouts("no_receipt", missingCount);
@@ -463,6 +483,16 @@ final class BatchSender {
             LOG.error("The provider returned receipts for {} keys that the request lacked", receiptsByKey.size());
         }
         return missingCount == 0 && receiptsByKey.isEmpty();
+    }
+
+    private void reportOutcomes(Request request, List<Outcome> outcomes) {
+        settleRequest(request);
+        for (Outcome outcome : outcomes) {
+            Batch batch = outcome.batch();
+            store.putReceipts(batch, outcome.stored());
+            getTable(batch).completeWrite(batch.pull().getSequence());
+            pullers.get(batch.pull().shard()).sendReport(outcome.report());
+        }
     }
 
     private void reportAbandoned(Batch batch, String reason) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's disk. Every row is an immutable fact, so an old or empty disk loses evidence but never misleads, and the
@@ -107,8 +108,22 @@ final class ReceiptStore {
         return receipt.toBuilder().clearBody().build();
     }
 
+    /** The stored form of one batch's receipts. {@code digest} is null without a receipt. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record EncodedReceipts(byte[] row, byte @Nullable [] digest) {
+        /** Any thread may call it. Compressed once here, the row is not compressed again by each compaction. */
+        static EncodedReceipts create(List<Receipt> receipts) {
+            return new EncodedReceipts(
+                    ReceiptPage.newBuilder()
+                            .setCompressedPages(ReceiptPages.compress(encodeReceipts(receipts)))
+                            .build()
+                            .toByteArray(),
+                    receipts.isEmpty() ? null : Longs.toByteArray(ReceiptDigest.computeOfReceipts(receipts)));
+        }
+    }
+
     /** Records that the batch's request has ended. */
-    void putReceipts(Batch batch, List<Receipt> receipts) {
+    void putReceipts(Batch batch, EncodedReceipts receipts) {
         if (closed) {
             return;
         }
@@ -125,16 +140,8 @@ final class ReceiptStore {
 
         byte[] indexKey = createKey(PULL_INDEX, pull.shard(), incarnation, pull.getSequence());
         rows.write(List.of(
-                // Compressed once here, the row is not compressed again by each compaction.
-                new Mutation(
-                        key,
-                        ReceiptPage.newBuilder()
-                                .setCompressedPages(ReceiptPages.compress(encodeReceipts(receipts)))
-                                .build()
-                                .toByteArray()),
-                new Mutation(
-                        replaceKind(key, DIGESTS),
-                        receipts.isEmpty() ? null : Longs.toByteArray(ReceiptDigest.computeOfReceipts(receipts))),
+                new Mutation(key, receipts.row()),
+                new Mutation(replaceKind(key, DIGESTS), receipts.digest()),
                 new Mutation(indexKey, key)));
 
         long retention = environment.getSetting(Setting.RECEIPT_RETENTION_POSITIONS);
