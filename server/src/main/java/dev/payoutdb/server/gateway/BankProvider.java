@@ -110,7 +110,7 @@ public interface BankProvider extends AutoCloseable {
         }
     }
 
-    /** Reads a page that begins at or before the entry after {@code receiptId}. Overriding it shortens the audit of a time range. */
+    /** Reads a page that begins at or before the entry after {@code receiptId}. Overriding it shortens the audit of a time range, and lets a gateway read several pages at once. */
     default void readReceiptLogAfter(String receiptId, Consumer<ReadResult> onResult) {
         readReceiptLog("", onResult);
     }

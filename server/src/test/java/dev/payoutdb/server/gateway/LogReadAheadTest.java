@@ -135,14 +135,17 @@ class LogReadAheadTest {
     void discardsAPageThatFailsItsProof() {
         fillLog(8, PEAK_RATE, index -> index);
         BiConsumer<String, Consumer<ReadResult>> readBank = bank.readAfter;
-        // Another server has a copy of the overlap, and then omits an entry.
-        bank.readAfter = (receiptId, onResult) -> readBank.accept(receiptId, result -> {
-            ReadResult.Page page = (ReadResult.Page) result;
-            bank.probeOverride = Optional.of(new ReadResult.Page(List.of(), ""));
-            fixture.loop.schedule(500, () -> bank.probeOverride = Optional.empty());
-            onResult.accept(new ReadResult.Page(
-                    page.receipts().subList(0, page.receipts().size() - 1), page.nextCursor()));
-        });
+        // Another server has a copy of the overlap, and then omits an entry. It answers after the earlier pages'
+        // proofs.
+        bank.readAfter = (receiptId, onResult) -> readBank.accept(
+                receiptId,
+                result -> fixture.loop.schedule(1_000, () -> {
+                    ReadResult.Page page = (ReadResult.Page) result;
+                    bank.probeOverride = Optional.of(new ReadResult.Page(List.of(), ""));
+                    fixture.loop.schedule(500, () -> bank.probeOverride = Optional.empty());
+                    onResult.accept(new ReadResult.Page(
+                            page.receipts().subList(0, page.receipts().size() - 1), page.nextCursor()));
+                }));
 
         runScan();
 

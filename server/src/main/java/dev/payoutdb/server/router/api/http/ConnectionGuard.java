@@ -33,7 +33,7 @@ public final class ConnectionGuard {
 
     public void accept(HttpConnection connection) {
         openConnections.add(connection);
-        // Replies that leave together wake a client's thread once. See journal/router-wake-ups.md.
+        // Replies that leave together wake a client's thread once. See journal/front-end-cpu.md.
         ((ConnectionBase) connection)
                 .channelHandlerContext()
                 .pipeline()
