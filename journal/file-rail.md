@@ -69,6 +69,13 @@ One run on a shared machine with a load average of 70, with a heap of 384 MiB, a
 
 The archive had 639 MB. One gateway writes one segment at a time, so a bucket that takes 100 ms to check the last and to write the next limits it to about 35,000 payouts a second with requests of 5,000, and 75,000 with 20,000. That is computed, not measured.
 
+## The simulated ACH bank
+
+The history check compares the clients' record with the bank's log by key, and a file has no keys. With `--rail nacha`, the simulated bank takes the amount, the destination and the number of arrivals from the files, and only each entry's key
+from the archive. A second delivery is therefore a second receipt, whatever the archive says.
+
+A file can reach the bank long after the failover of the primary that submitted its entries. So the check of P4 does not bound the arrival times at this bank. The other rules are unchanged.
+
 ## An independent check
 
 The WebAssembly build of moov-io/ach (e7de08ac) accepted a file of 1,003 entries in 40 batches. It wrote the same bytes back, except that it cut our 10-digit origin to 9. It rejected five of six corruptions, and missed a wrong file total.

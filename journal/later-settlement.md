@@ -72,4 +72,7 @@ A declaration can be wrong. The check of the log already finds each unlisted rec
 A quarter of the random seeds have such a bank. Three of the first 80 failed, with one cause. The check of the log finds a receipt by the payout's current entry in the change index. A result that a lookup had found replaced the entry
 of the acceptance, and fell into a later round, which skips old batches. So a receipt that the log never listed went unreported. The entry of an acceptance is no longer superseded.
 
+About one seed in 700 later failed after a forced failover. The shard had read a payout's acceptance, and the simulated bank then made all entries of that key unreadable, the result included. The audit expected the result.
+The product keeps such a payout `submitted` until it is overdue, which is all that it can know, so the audit now requires that alarm.
+
 The scripted scenarios and the lifecycle's model found no fault in the product.

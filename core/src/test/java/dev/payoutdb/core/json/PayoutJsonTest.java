@@ -46,6 +46,18 @@ class PayoutJsonTest {
     }
 
     @Test
+    void encodesTheDefaultAccountTypeAsAbsent() throws Exception {
+        String typed = EXAMPLE.replace("\"holder_name\"", "\"account_type\": \"%s\", \"holder_name\"");
+        ByteString untypedBody = parseRequest(EXAMPLE, null).toByteString();
+        assertThat(parseRequest(typed.formatted("checking"), null).toByteString())
+                .isEqualTo(untypedBody);
+        assertThat(parseRequest(typed.formatted("savings"), null).toByteString())
+                .isNotEqualTo(untypedBody);
+        assertThatThrownBy(() -> parseRequest(typed.formatted("loan"), null))
+                .hasMessageContaining("destination.account_type");
+    }
+
+    @Test
     void ignoresFieldOrderAndTreatsNullAsAbsent() throws Exception {
         String reordered = """
                 {"replaces": null, "metadata": {"a": "1", "c": null, "b": "2"}, "reference": "pay", "currency": "USD",

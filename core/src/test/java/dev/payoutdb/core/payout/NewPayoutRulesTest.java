@@ -147,6 +147,23 @@ class NewPayoutRulesTest {
                 .hasMessageContaining("max_amount_usd");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "EUR, COBADEFFXXX, DE89370400440532013000, currency",
+        "USD, BOFAUS3NXXX, 12345678, destination.routing_number"
+    })
+    void appliesNachaLimitsOnlyToThatAdapter(
+            String currency, String routingNumber, String accountNumber, String expectedField)
+            throws InvalidPayoutException {
+        PayoutRequest request =
+                createRequest(currency, routingNumber, accountNumber).build();
+        long maxAmountUsd = Setting.MAX_AMOUNT_USD.getDefaultValue();
+        NewPayoutRules.validate(request, maxAmountUsd, "https://bank.example");
+        assertThatThrownBy(() -> NewPayoutRules.validate(request, maxAmountUsd, "nacha+sftp://bank.example"))
+                .hasMessageStartingWith(expectedField)
+                .hasMessageContaining("NACHA");
+    }
+
     private static void validate(PayoutRequest.Builder request) throws InvalidPayoutException {
         PayoutValidator.validate(request.build());
         NewPayoutRules.validate(request.build(), Setting.MAX_AMOUNT_USD.getDefaultValue());

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.BankResult;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.proto.BankDetails;
 import dev.payoutdb.core.proto.GapStatus;
@@ -148,6 +150,17 @@ final class PayoutAudit {
             verify(
                     payout.getState() == PayoutState.UNCERTAIN || payout.hasResolvedBy(),
                     "invalid-receipt-ignored",
+                    "%s",
+                    payout);
+        } else if (cluster.getBank().isReceiptInvalid(key)
+                && PayoutLifecycle.from(payout).bank() instanceof BankResult.Submitted) {
+            // The shard read the acceptance, and the result is unreadable. Only an alarm can show that.
+            verify(
+                    payout.getReceiptId().equals(receipt.getReceiptId())
+                            && (payout.getSettlementWait() == SettlementWait.OVERDUE
+                                    || payout.getSettlementWait() == SettlementWait.RESOLVED
+                                    || payout.getConflictOpen()),
+                    "invalid-result-ignored",
                     "%s",
                     payout);
         } else if (cluster.getBank().isReceiptInvalid(key)
