@@ -33,6 +33,11 @@ final class CopyBalancer {
         isEarly = Collections.frequency(witnessGroups.subList(0, shard), witnessGroups.get(shard)) % 2 == 0;
     }
 
+    /** Returns the time before a read's first interval. A trial would otherwise measure a round trip and TCP's slow start. */
+    long getWarmUpMs() {
+        return intervalCount == 0 ? 0 : INTERVAL_MS;
+    }
+
     /**
      * Records the rate of {@code source} in the last interval, and returns whether to continue with {@code otherSource}.
      *

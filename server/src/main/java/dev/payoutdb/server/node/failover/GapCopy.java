@@ -264,7 +264,7 @@ final class GapCopy {
             ChunkFetcher.stream(context, readScope, source, range.setContent(ChunkRead.Content.RECORDS), this);
             // In evidence-only mode the sources differ in their bodies.
             if (context.areRemoteBodiesEnabled()) {
-                scheduleRateCheck();
+                readScope.schedule(balancer.getWarmUpMs(), this::scheduleRateCheck);
             }
         }
 
