@@ -254,6 +254,21 @@ class WitnessSpaceTest extends Scenario {
                 .isEqualTo(westReplica.getName());
     }
 
+    @SeededTest
+    void keepsTheStandbyWhenItsPeerLagsAlmostAsMuch(long seed) {
+        start(seed);
+        network.dropPackets(packet -> packet.isReplication() && packet.involves(standby.getName()));
+        writePayout();
+        cluster.runFor(2_000);
+        stallReplication();
+        writePayouts(40);
+
+        cluster.runFor(40_000);
+
+        assertThat(firstPrimary.getNode().getStatus().getPrimaryStatus().getStandby())
+                .isEqualTo(standby.getName());
+    }
+
     private void startWithSmallDisks(long seed) {
         start(seed, createEagerTrimming().set(Setting.LOG_SEGMENT_BYTES, 8_192).set(Setting.PAGE_BYTES, 8_192));
         cluster.getMachines(ProcessKind.WITNESS)

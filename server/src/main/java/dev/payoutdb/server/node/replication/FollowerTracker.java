@@ -40,6 +40,12 @@ public final class FollowerTracker {
     /** A standby that stays this long behind another node of its site gives way, because the witnesses trim by its position. */
     private static final long MAX_TIME_BEHIND_PEER_MS = 30_000;
 
+    /**
+     * The part of the standby's lag that such a node must have. When a whole site lags, the standbys then stay on the machines
+     * that the topology gives them. See journal/payday-at-full-size.md.
+     */
+    private static final double MIN_LEAD_FRACTION = 0.1;
+
     /** The position that the most advanced follower of a site had at {@code observedAtMs}. */
     private record SitePosition(long position, long observedAtMs) {}
 
@@ -128,23 +134,30 @@ public final class FollowerTracker {
         updatePositions();
     }
 
-    private void updateTargetPosition(String follower) {
-        long sitePosition = context.getPeerNodes().stream()
+    /** Returns the position of the most advanced follower in the site of {@code follower}. */
+    private long findSitePosition(String follower) {
+        return context.getPeerNodes().stream()
                 .filter(node -> isReachable(node) && context.getSite(node).equals(context.getSite(follower)))
                 .mapToLong(this::getDurablePosition)
                 .max()
                 .orElse(0);
+    }
+
+    private void updateTargetPosition(String follower) {
         targetPositions.merge(
                 follower,
-                new SitePosition(sitePosition, context.getMonotonicMs()),
+                new SitePosition(findSitePosition(follower), context.getMonotonicMs()),
                 (old, latest) -> getDurablePosition(follower) >= old.position() ? latest : old);
     }
 
     private boolean isBehindPeer(String follower) {
         SitePosition target = targetPositions.get(follower);
+        long position = getDurablePosition(follower);
         return target != null
-                && getDurablePosition(follower) < target.position()
-                && context.getMonotonicMs() - target.observedAtMs() > MAX_TIME_BEHIND_PEER_MS;
+                && position < target.position()
+                && context.getMonotonicMs() - target.observedAtMs() > MAX_TIME_BEHIND_PEER_MS
+                && findSitePosition(follower) - position
+                        >= MIN_LEAD_FRACTION * (context.getLog().getCommittedPosition() - position);
     }
 
     /** Tells {@code follower} that this node was still the primary after it had received {@code report}. */
