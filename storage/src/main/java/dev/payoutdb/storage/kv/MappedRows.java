@@ -58,7 +58,7 @@ record MappedRows(RowFile file, MemorySegment mapping, long byteCount) {
         int remainingBytes = readKeyLength(offset) - depth;
         long digit = Math.min(remainingBytes, Long.BYTES);
         if (remainingBytes >= Long.BYTES) {
-            return (mapping.get(KEY_WORD, offset + KEY_START + depth) & ~0xffL | digit) ^ Long.MIN_VALUE;
+            return ((mapping.get(KEY_WORD, offset + KEY_START + depth) & ~0xffL) | digit) ^ Long.MIN_VALUE;
         }
         for (int index = 0; index < remainingBytes; index++) {
             digit |= Byte.toUnsignedLong(mapping.get(ValueLayout.JAVA_BYTE, offset + KEY_START + depth + index))

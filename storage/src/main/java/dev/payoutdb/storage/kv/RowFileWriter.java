@@ -1,6 +1,5 @@
 package dev.payoutdb.storage.kv;
 
-import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.StoredRowFile;
@@ -101,8 +100,10 @@ final class RowFileWriter {
             try {
                 Uninterruptibles.getUninterruptibly(runningSync);
             } catch (ExecutionException e) {
-                Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
-                throw new IOException("Cannot sync file=" + file.getName(), e.getCause());
+                if (e.getCause() instanceof IOException failure) {
+                    throw failure;
+                }
+                throw new IOException("Cannot sync file=" + file.getName(), e);
             }
             runningSync = null;
         }

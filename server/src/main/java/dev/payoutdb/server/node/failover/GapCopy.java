@@ -278,7 +278,8 @@ final class GapCopy {
         private void checkRate(long earlierPosition, long earlierTimeMs) {
             boolean isLimitedBySource = awaitedSyncCount < SLOW_DISK_PAGE_COUNT
                     && context.getState().getApplied().getPosition() >= earlierPosition;
-            double rate = (copiedPosition - earlierPosition) / Math.max(1.0, context.getMonotonicMs() - earlierTimeMs);
+            double rate =
+                    (double) (copiedPosition - earlierPosition) / Math.max(1, context.getMonotonicMs() - earlierTimeMs);
             Optional<CopyPlan.Source> other = unreadSources.stream()
                     .filter(candidate -> !candidate.name().equals(source) && hasNextPosition(candidate))
                     .findFirst();

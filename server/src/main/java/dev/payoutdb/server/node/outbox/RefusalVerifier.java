@@ -97,6 +97,9 @@ final class RefusalVerifier {
 
         boolean isWaitFinal;
 
+        /** A new primary's first lookup is not late, however old the refusal is. */
+        final long createdAtMs = context.getMonotonicMs();
+
         /** The bank has accepted nothing since the refusal, so the payouts are shown as uncertain during the wait. */
         boolean isInOutage;
 
@@ -211,7 +214,8 @@ final class RefusalVerifier {
     private boolean isLate(Check check) {
         return !check.wasVerified
                 && context.getMonotonicMs()
-                        >= check.getVisibleAtMs() + Math.max(MIN_OVERDUE_DELAY_MS, check.getWaitMs() / 5);
+                        >= Math.max(check.createdAtMs, check.getVisibleAtMs())
+                                + Math.max(MIN_OVERDUE_DELAY_MS, check.getWaitMs() / 5);
     }
 
     /**
