@@ -157,7 +157,34 @@ final class PayoutAdmission {
             return;
         }
         LongSupplier remainingMs = control.startTimeout(environment.getSetting(Setting.WRITE_TIMEOUT_MS));
+        writes.admissionWindows.submitRequest(
+                homeShard,
+                verdicts.size(),
+                leaveWindow -> sendRequest(allowsRepeatedWages, remainingMs, leaveWindow, callback),
+                () -> {
+                    refuseAll(createTimeoutRefusal());
+                    callback.accept(verdicts);
+                });
+    }
+
+    private RouterError createTimeoutRefusal() {
+        return writes.outages.isDown(homeShard)
+                ? createUnavailable(writes.outages.describeOutage(homeShard))
+                        .withBlocker(writes.getWriteBlocker(homeShard))
+                : RouterError.createRefusal(
+                        ErrorCode.OVERLOADED,
+                        "Too many payouts await their admission by the home shard %d.".formatted(homeShard),
+                        false,
+                        environment.random());
+    }
+
+    private void sendRequest(
+            boolean allowsRepeatedWages,
+            LongSupplier remainingMs,
+            Runnable leaveWindow,
+            Consumer<List<Verdict>> callback) {
         control.sendToPrimary(homeShard, createRequest(allowsRepeatedWages), remainingMs.getAsLong(), result -> {
+            leaveWindow.run();
             switch (result) {
                 case Result.Success<AdminReply>(AdminReply reply) -> receiveReply(reply);
                 case Result.Failure<AdminReply>(RouterError error) ->

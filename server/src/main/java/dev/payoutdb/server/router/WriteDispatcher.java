@@ -17,6 +17,7 @@ final class WriteDispatcher {
 
     final FutureTokenCheck futureTokens;
     final ShardOutages outages;
+    final AdmissionWindows admissionWindows;
     private final Environment environment;
 
     private final List<WriteChannel> claimChannels = new ArrayList<>();
@@ -35,6 +36,7 @@ final class WriteDispatcher {
         this.directory = directory;
         this.environment = environment;
         outages = new ShardOutages(environment, directory);
+        admissionWindows = new AdmissionWindows(environment);
         pendingCountByShard = new int[environment.getTopology().getShardCount()];
         for (int shard = 0; shard < pendingCountByShard.length; shard++) {
             claimChannels.add(new WriteChannel(environment, directory, outages, shard, WriteStage.CLAIM, isBatching));

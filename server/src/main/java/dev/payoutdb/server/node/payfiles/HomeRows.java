@@ -27,7 +27,9 @@ import java.util.function.BooleanSupplier;
  * <p>The changes of one task commit atomically, unless it calls {@link #allowCommit}.
  */
 final class HomeRows {
-    private static final int ROWS_PER_TURN = WageClaims.PAGE_ROW_COUNT;
+    /** As many as a turn of writes has. With fewer, a busy loop would admit rows more slowly than it writes them. */
+    private static final int ROWS_PER_TURN = 4 * WageClaims.PAGE_ROW_COUNT;
+
     private static final int RECORD_BYTES = 128 << 10;
     private static final int MAX_UNAPPLIED_BYTES = 4 << 20;
 

@@ -309,7 +309,8 @@ final class PayFileBook {
     }
 
     WageClaimList getClaims(ByteString key) {
-        return Protos.parse(WageClaimList.parser(), rows.getRow(key));
+        ByteString row = rows.getRow(key);
+        return row.isEmpty() ? WageClaimList.getDefaultInstance() : Protos.parse(WageClaimList.parser(), row);
     }
 
     void putClaims(ByteString key, WageClaimList.Builder claims) {

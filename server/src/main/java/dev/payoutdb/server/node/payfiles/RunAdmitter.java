@@ -82,6 +82,9 @@ final class RunAdmitter {
     private boolean matchRow(int index) {
         WageClaim row = run.getRows(index);
         Claims manifest = home.index().readManifest(row.getIdempotencyKey());
+        if (manifest.live().isEmpty()) {
+            return false;
+        }
         Optional<WageClaim> admitted = home.index().findAdmittedInRun(manifest, row, run.getPayRunId());
         // A refused row can still replay a correction that another run has stored.
         String replaces = admitted.or(() -> home.index().findAdmitted(manifest, row))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.payoutdb.core.proto.HomeUpdate;
@@ -43,6 +44,8 @@ public final class HomeTable implements WriteBackTable {
 
     /** The event loop reads the rest of a larger load itself. */
     private static final int MAX_LOAD_BYTES = 1 << 20;
+
+    private static final int LOOKUP_GROUP_KEY_COUNT = 64;
 
     private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
@@ -162,7 +165,10 @@ public final class HomeTable implements WriteBackTable {
     }
 
     private ByteString readStoredRow(ByteString key) {
-        byte[] stored = store.get(encodeKey(key));
+        return wrapRow(store.get(encodeKey(key)));
+    }
+
+    private static ByteString wrapRow(byte @Nullable [] stored) {
         return stored == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(stored);
     }
 
@@ -186,14 +192,33 @@ public final class HomeTable implements WriteBackTable {
 
     private void loadSlots(List<Slot> slots) {
         try {
-            for (int index = 0, byteCount = 0; index < slots.size() && byteCount < MAX_LOAD_BYTES; index++) {
-                ByteString row = readStoredRow(slots.get(index).key);
-                slots.get(index).row = row;
-                byteCount += row.size();
+            long byteCount = 0;
+            for (List<Slot> group : Lists.partition(slots, LOOKUP_GROUP_KEY_COUNT)) {
+                for (Partition partition : partitions) {
+                    byteCount += loadGroup(group.stream()
+                            .filter(slot -> getPartition(slot.key).equals(partition))
+                            .toList());
+                }
+                if (byteCount >= MAX_LOAD_BYTES) {
+                    return;
+                }
             }
         } catch (DamagedStoreException _) {
             // The remaining slots have no row, so the event loop meets the damage if it needs that row.
         }
+    }
+
+    /** Returns the size of the rows of {@code group}, which are of one table. */
+    private long loadGroup(List<Slot> group) {
+        List<byte @Nullable []> rows =
+                store.getAll(group.stream().map(slot -> encodeKey(slot.key)).toList());
+        long byteCount = 0;
+        for (int index = 0; index < group.size(); index++) {
+            ByteString row = wrapRow(rows.get(index));
+            group.get(index).row = row;
+            byteCount += row.size();
+        }
+        return byteCount;
     }
 
     @Override
