@@ -28,6 +28,9 @@ import java.util.function.Supplier;
 final class SettledBatches implements StateListener {
     private static final long UNLIMITED = Long.MAX_VALUE;
 
+    /** Waking a thread can cost the event loop its core. The cross-check computes the last digests itself, in about 1 ms. */
+    private static final int MIN_TASK_PAYOUT_COUNT = 3_000;
+
     /** {@code digest} is computed once, on any thread, and is empty if the batch has no receipt. */
     record SettledBatch(String gateway, Supplier<OptionalLong> digest) {}
 
@@ -38,6 +41,8 @@ final class SettledBatches implements StateListener {
     private final LongSupplier floorPosition;
     private final NavigableMap<Long, SettledBatch> batchesByPosition = new TreeMap<>();
     private final List<Supplier<OptionalLong>> unscheduledDigests = new ArrayList<>();
+
+    private int unscheduledPayoutCount;
 
     /** Every closed batch after this position is in {@link #batchesByPosition}. */
     private long coveredAfterPosition;
@@ -79,6 +84,7 @@ final class SettledBatches implements StateListener {
             boolean isDeclined = !result.getSubmitted() && PayoutRules.isDeclinedOnArrival(row);
             payouts.add(new SettledPayout(row.getEvidence(), row.getReceiptId(), isDeclined, result.getSubmitted()));
         }
+        unscheduledPayoutCount += payouts.size() + 1;
         unscheduledDigests.add(Suppliers.memoize(() -> computeDigest(payouts)));
         return unscheduledDigests.getLast();
     }
@@ -95,7 +101,8 @@ final class SettledBatches implements StateListener {
 
     @Override
     public void onApplied() {
-        if (!unscheduledDigests.isEmpty()) {
+        if (unscheduledPayoutCount >= MIN_TASK_PAYOUT_COUNT) {
+            unscheduledPayoutCount = 0;
             List<Supplier<OptionalLong>> digests = List.copyOf(unscheduledDigests);
             unscheduledDigests.clear();
             loop.executeBlocking(

@@ -100,6 +100,6 @@ public interface ShardRows {
      */
     void forEachPayout(List<String> idempotencyKeys, boolean changesAccounts, ObjIntConsumer<PayoutRow> action);
 
-    /** Loads what inserting {@code payouts} reads into the processor's cache. It changes nothing. */
-    void touchNewPayouts(List<PayoutRow> payouts);
+    /** Loads what inserting {@code payouts} reads into the processor's cache. The caller must hold no other mutable row. */
+    void prepareInsertions(List<PayoutRow> payouts);
 }

@@ -42,10 +42,15 @@ import java.util.function.UnaryOperator;
 /** Writes rows to the tables of a key-value store. */
 public final class TableRows implements ShardRows {
 
+    /** Behind a longer backlog, a new payout will probably be written before it is sent. The collector would copy it twice until then. */
+    private static final int MAX_SHORT_BACKLOG = 24_000;
+
     private final ShardState state;
 
-    /** The rows that are unlikely to change again, and are packed as soon as no rule holds them. */
+    /** The rows that are unlikely to change soon, and are packed as soon as no rule holds them. */
     private final List<PayoutEvidence> finishedPayouts = new ArrayList<>();
+
+    private boolean hasLongBacklog;
 
     public TableRows(ShardState state) {
         this.state = state;
@@ -68,6 +73,9 @@ public final class TableRows implements ShardRows {
         tables.positions.append(stamp.position(), payout.getKeyBytes());
         PayRunRows.linkPayout(state, payout, linksReplacement);
         updateAggregates(PayoutSummary.ABSENT, payout, stamp);
+        if (hasLongBacklog || state.isHeld(payout)) {
+            finishedPayouts.add(evidence);
+        }
     }
 
     @Override
@@ -135,8 +143,17 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public void touchNewPayouts(List<PayoutRow> payouts) {
+    public void prepareInsertions(List<PayoutRow> payouts) {
+        packFinishedRows();
+        hasLongBacklog = getHeader().getPendingCount() > MAX_SHORT_BACKLOG
+                && getHeader().getPendingCount() - countBatchMembers() > MAX_SHORT_BACKLOG;
         touchAccounts(PayoutRow.touchRows(payouts));
+    }
+
+    private long countBatchMembers() {
+        return state.openBatches.values().stream()
+                .mapToLong(batch -> batch.getBatch().getIdempotencyKeysCount())
+                .sum();
     }
 
     private void touchAccounts(List<String> accountIds) {

@@ -79,7 +79,7 @@ public final class RecordApplier {
         for (ParsedChunk.Entry entry : parsed.entries()) {
             if (entry instanceof ParsedChunk.Payout) {
                 if (payoutIndex % ShardRows.GROUP_SIZE == 0) {
-                    rows.touchNewPayouts(newPayouts.subList(
+                    rows.prepareInsertions(newPayouts.subList(
                             payoutIndex, Math.min(newPayouts.size(), payoutIndex + ShardRows.GROUP_SIZE)));
                 }
                 payoutIndex++;
