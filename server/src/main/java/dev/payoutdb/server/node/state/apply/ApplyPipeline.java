@@ -17,7 +17,7 @@ import java.util.List;
  * and read their rows from the store.
  */
 final class ApplyPipeline {
-    private static final int SLICES_PER_PAGE = 8;
+    private static final int SLICES_PER_PAGE = 4;
     private static final int MAX_SLICES = 6;
 
     /** A slice that needs this many payouts from the store starts their read-ahead, which lasts for the next slices. */
