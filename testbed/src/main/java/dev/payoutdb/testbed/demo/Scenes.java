@@ -116,9 +116,14 @@ final class Scenes {
             checkExpectation(createdCount == 0, "the re-run creates no payout, but it created %d", createdCount);
         }
         gap.getParts().forEach(scenario::awaitPaidOnce);
-        output.printStep(
-                "The re-run paid just the %,d unpaid payouts, and not the %,d that the bank already had.",
-                countArrivals(gap) - arrivalCount, arrivalCount);
+        int paidCount = countArrivals(gap) - arrivalCount;
+        if (paidCount == 0) {
+            output.printStep("The re-run paid nothing, because the bank already had all %,d payouts.", arrivalCount);
+        } else {
+            output.printStep(
+                    "The re-run paid just the %,d unpaid payouts, and not the %,d that the bank already had.",
+                    paidCount, arrivalCount);
+        }
         output.printLedger(scenario.awaitSignedOffLedger(gap.shard(), gap.epoch()));
         output.printStep("What stays unresolved is background load, which waits for its own client's re-run.");
     }
