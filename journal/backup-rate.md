@@ -18,4 +18,9 @@ These were compared by reasoning, with the [measured costs](restores.md#the-cost
 
 The size is estimated as 400 bytes a payout, because the shards' statuses have the count. A new shard, where most payouts have an account of their own, had 523. A page reaches 256 KiB at 52 million payouts, where it costs the loop about 0.3 ms.
 
-**Not measured:** a backup of a large cluster, and its effect on acknowledgements. Only the computation of the rate has a test.
+## Measured on a large shard
+
+One stream of a cold shard of 84 million payouts wrote 11 MiB a second after compression, for 15 s, while it read accounts and claims. That is an estimated 25 MiB of rows, and not the 80 that the router's delay would allow: a page also waits for the disk and two hops.
+A payout with a UUID and its home shard's rows has about 750 bytes, and not 400. So six years would have taken over 4 hours. The estimate is now 750, and up to 16 shards are copied at once. A snapshot also keeps its cursor between pages, instead of seeking in every run.
+
+**Not measured:** a whole backup of a large cluster, and its effect on acknowledgements. Only the computation of the rate has a test.

@@ -119,17 +119,18 @@ public final class BackupCommand {
                 throws IOException, InterruptedException {
             long createdAtMs = System.currentTimeMillis();
             List<Shard> sourceShards = operator.listShards();
-            double mebibytesPerSecond = maxMebibytesPerSecond == null
-                    ? BackupRate.computeMebibytesPerSecond(
-                            sourceShards.size(),
-                            sourceShards.stream()
-                                    .map(Shard::payoutCount)
-                                    .filter(Objects::nonNull)
-                                    .toList())
-                    : maxMebibytesPerSecond;
+            int defaultRate = BackupRate.computeMebibytesPerSecond(
+                    sourceShards.size(),
+                    sourceShards.stream()
+                            .map(Shard::payoutCount)
+                            .filter(Objects::nonNull)
+                            .toList());
+            double mebibytesPerSecond = maxMebibytesPerSecond == null ? defaultRate : maxMebibytesPerSecond;
             RateLimiter limiter = RateLimiter.create(Math.scalb(mebibytesPerSecond, 20));
             List<CopiedShard> shards = Tasks.runAll(
-                    sourceShards, THREAD_COUNT, shard -> copyShard(operator, shard.shard(), backup, limiter));
+                    sourceShards,
+                    BackupRate.computeStreamCount(defaultRate),
+                    shard -> copyShard(operator, shard.shard(), backup, limiter));
             BackupManifest manifest = new BackupManifest(
                     BackupManifest.FORMAT_VERSION,
                     UUID.randomUUID().toString(),
