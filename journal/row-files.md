@@ -55,7 +55,7 @@ The store alone, in a heap of 256 MiB, with 150 million payouts of two rows each
 | Filters, which should stay in the page cache | 11 MB | 400 MB |
 | A row of an ordered scan, as in a backup | 0.3 µs, at 1.5 million | 0.5 µs, cold |
 
-No cluster has run with such a history, so the CPU time and read latency of a whole cold shard are not measured.
+[A later entry](large-history.md) has a whole cluster with a large history, and corrects the next estimate.
 
 From the sizes of the benchmark's files, a further payout takes about 240 bytes: 180 to 197 in a merged run, 19 in the index and 29 in RocksDB. The rest of the disk column is constant: the accounts, and up to 32 runs that are not compressed.
 Converting a state of 1.5 million payouts and 750,000 accounts took 16 s of CPU time, from which the changelog's 15 minutes for 100 million are estimated.
