@@ -661,8 +661,9 @@ paths:
       tags: [pay-runs]
       summary: List the pay runs that await an approval or their release time
       description: >-
-        In the order of their IDs. A page has at most 500.
+        In the order of their IDs. A page has at most 500, and may be short before the end.
       parameters:
+        - {name: awaiting_approval, in: query, description: Only the runs that await an approval., schema: {type: boolean, default: false}}
         - $ref: '#/components/parameters/AllowPartial'
         - $ref: '#/components/parameters/Cursor'
         - $ref: '#/components/parameters/Limit'

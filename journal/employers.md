@@ -62,7 +62,8 @@ Equal account IDs share a shard, so employers that all number their workers from
 | **The seal claims between its verdict and the admission** | Chosen. A dry run and a file with findings never get there, and a failover restarts the seal as before. |
 
 The seal sends 4,000 rows in each round trip, so 1.5 million rows take 375 of them, with constant memory. That is computed, not measured. The router still claims what it submits, which is how a row gets its conflict.
-The price is that an employer's file is not admitted while the shard of one of its claims is down. Before, only those rows failed. A seal that fails while it claims keeps the claims made so far.
+The price is that an employer's file is not admitted while the shard of one of its claims is down. Before, only those rows failed. A seal that fails while it claims keeps the claims made so far, which refused a rerun under the right employer.
+Taking a claim back races with a repeated seal, and could pay twice. So a seal that needs several shards first sends each an empty claim, unless it has answered one within 500 ms. Only a shard that fails after that leaves claims behind.
 
 Two kinds of unsubmitted rows still had no claim: those of `default`, and those whose claim a data loss took. A rerun under another employer paid them, and a correction under the first paid them again.
 

@@ -45,11 +45,11 @@ A new send status in the lifecycle was the obvious alternative. It would have wr
 | A release that survives a loss of records | It stays valid. Only open holds need a new approval. | It was timely, approved and uncancelled when it was made. Discarding it would stop half-paid runs in the middle of a payday. The later cancellation of a released run is a lost order, as for any run. |
 | Cancelling one held payout | It does not go to the home shard | It would make that shard necessary for every cancellation. So the review still lists the row, and the cancellation is an order to repeat after a loss. |
 | A payout without a run, above a threshold | Refused, whatever its amount | A generated run would be a second way to name and count wages. |
-| A threshold for `default` | Refused | Its payouts without a run bypass the home shard, and every shard would have to enforce the value. |
+| A threshold for `default` | Every shard stores whether there is one | Its payouts without a run bypass the home shard. See [below](#the-rules-that-default-could-evade). |
 | An amendment | Its verdict lists the amended keys, and the release record cancels them | There is no stream to order the two. That list is in the hold's row, hence the limit of 1,000. |
 | The date in a request | Stored as canonical text, and resolved once by the home shard | A later change of the time zone or the calendar must move neither a held run nor the request hash. |
 | A date more than 24 hours ago | Refused | A mistyped year would otherwise pay at once. |
-| The bank's lead time | Not built | The only adapter pays at once. |
+| The bank's lead time | A setting, whose default follows from the adapter | It depends on the bank's contract too. A moved pay date travels in the hold, and is appended to the adapter's copy of the request. Overwriting `pay_date` there failed the simulation's check that a sent body has the committed hash. |
 
 ## Holes that the first design had
 
@@ -68,7 +68,7 @@ toward a refusal, and the manual names it. Its first use reads a file and loads 
 ## A false alarm of the audit
 
 The simulation reported an amended payout as sent. The amendment's file had overtaken its original's file during a failover, so it amended nothing, and its client was refused. The audit had inferred
-the amendment from the two files' common hold. It now also requires that the original came first, or that the amendment's payout was stored. The refused row stays in the run's review and totals, which therefore overstate what is paid.
+the amendment from the two files' common hold. It now also requires that the original came first, or that the amendment's payout was stored.
 
 ## Measurements
 
@@ -88,9 +88,8 @@ Tests by a model found two more holes. A rerun of a killed client under another 
 An amendment with a used key was refused, but still cancelled its original. It now amends nothing if an admitted file has that key. The home shard does not know the keys of `default`'s payouts without a run, so those need other shards.
 An amendment of a row without a payout had the same effect, so it now amends nothing either.
 
-**An amendment's key.** The account's shard knows a used key of its own account. For another account's, the seal now asks the key's claim shard in the same round trip, and only in a run with an open hold.
-It reads the claim and makes none. A claim at that point would bind the key to the account of a dry run or of a mistyped row. One after the verdict needs a second round and a restart of the seal on a conflict, and was not built.
-So another account can still take the key between the admission and the amendment's write, which is a known issue.
+**An amendment's key.** The account's shard knows a used key of its own account. For another account's, the seal first only read the key's claim, so that account could still take the key after the admission.
+The seal now makes the claim, and the payment claim too, between its verdict and the admission. A conflict refuses the file. A dry run never gets there, so it binds no key, and does not see that conflict.
 
 **A held row's key.** A payout without a run never reaches the home shard, so the account's shard must know the row.
 
@@ -101,7 +100,51 @@ So another account can still take the key between the admission and the amendmen
 | **The seal reserves the key for its account** | Chosen. It uses the payment claims' step and table. Only a payout without a run reads a reservation, and only on a shard that has one. |
 
 Each dated row costs one small row on its account's shard, which is never deleted, and the seal takes one round trip for 4,000 rows. Neither is measured.
-Implicit files reserve nothing, because one unavailable shard would then refuse all of a request's rows. The rebuild after a data loss reads only payouts, so it does not restore reservations. Both remain as a known issue.
+Implicit files at first reserved nothing, because one unavailable shard then refuses all of a request's rows. But a failed write left the row admitted and its key free. A held row is not urgent, so they now reserve too.
+
+Only `default` needs reservations. A model's test paid another employer's held keys a day early, because I had assumed that its payouts without a run reach the home shard. They did, but without their keys. The admission now has them, and reads the manifest if the employer has ever had a hold.
+
+## The rules that `default` could evade
+
+Its payouts without a run must not depend on the home shard, so the accounts' shards store the reserved keys, and whether it has a threshold.
+
+| How a shard learns of the threshold | Result |
+|---|---|
+| A cluster setting | The operator must change two things, and forgetting one pays unapproved. |
+| The home shard sends the value with its version | A delayed message must not undo a later one, and both versions and epochs repeat after a restore. |
+| **The home shard sends a hint, and the shard asks** | Chosen, as for releases. The update is answered once every shard has asked. Each new home primary sends the hints again. |
+
+After a data loss, a shard asks for the threshold and for all held rows of `default` before it takes a new payout. That is one request for each held run, 100 at a time, and is not measured.
+
+## A threshold after a restore
+
+A model restored a backup, and paid the threshold a second time within minutes. The total was only in the lost records. Holding every file for 24 hours after a loss would have been exact too, but would ask 500,000 employers for an approval.
+The rebuild now adds each payout that it finds to the hour of its creation. It cannot tell which were approved, so those count too.
+
+## Rows that cannot become payouts
+
+A rerun with one edited amount was admitted, because the earlier row might have had no payout. Its write was then refused, but the review listed the key twice, and the approver signed a total that was never paid.
+
+| Option | Result |
+|---|---|
+| Leave such a row out of the review and the totals | It stays admitted. If the account's shard then loses the first payout, the edited row is released without a review. |
+| **Refuse the file, if it would be held** | Chosen. A mistaken rerun no longer voids an approval, and an amendment that came too early keeps its key. |
+
+The home shard does not know the key of a payout without a run, or another employer's payment. Such a row still counts in the review, and `pay` reports its conflict.
+
+## A released run with missing rows
+
+A killed client leaves rows that only the home shard knows, so no account's shard owes them, and no alarm named them. Counting the rows that routers ask about would count replays and failed writes. So a minute after each release, the home shard asks all shards for the run's count, 250 runs in a message.
+
+## The console and the history
+
+| Subject | Options | Decision |
+|---|---|---|
+| A payout's history | Store an event for each change, or derive the events when they are read | Derived, from the row, the hold and the action log. An ordinary payout stores no further byte. The price: there is no event for the send, and the bank's result loses its time once the payout changes again. |
+| The day's progress | A log record each minute, samples in the browser, or samples in each node's memory | In each node, followers included, so a failover keeps the curve. A record would end the silence of an idle shard, and a browser knows nothing from before it was opened. A restart loses the earlier samples, and the page says since when it counts. |
+| The runs that await approval | Filter all held runs, or keep an index | An index. Filtering 276,000 scheduled runs takes 552 requests to every shard, for each refresh of the first page that an operator sees. A loss voids approvals without a write, so a pass after the rebuild completes the index. |
+
+The list of the runs that are not fully paid has no index, because no one shard knows that. It searches the first 10,000 of the day, and says so.
 
 ## Who supplied a row
 

@@ -79,7 +79,7 @@ export class PagedTable {
     const { headings, createCells, summarize } = this.#columns;
     const [start, end] = [this.#start, Math.min(this.#start + ROW_COUNT, items.length)];
     const rows = items.slice(start, end).map((item) => html('tr', { 'data-key': getItemKey(item) }, createCells(item)));
-    const isReliable = !this.#error && unavailableShards.length === 0;
+    const isReliable = !this.#error && unavailableShards.length === 0 && !(warning && items.length === 0);
     const summary = isReliable && (complete ? summarize(items) : this.#source.getSummary?.());
     const createMoveButton = (label, enabled, newStart) =>
       html('button', { type: 'button', disabled: this.#loading || !enabled, onclick: () => this.#moveTo(newStart) }, label);

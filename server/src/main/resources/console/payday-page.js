@@ -13,6 +13,8 @@ import { isApprover, store } from './store.js';
 
 const DAY_MS = 86_400_000;
 const PAGE_SIZE = 500;
+const MAX_SEARCHED_COUNT = 10_000;
+const SEARCH_LIMIT = `Only the first ${formatCount(MAX_SEARCHED_COUNT)} runs were searched.`;
 
 function createHoldCells(hold, onApproved) {
   const { pay_run_id, employer, state, release_at, effective_date, row_count, submitted_by, approval } = hold;
@@ -37,8 +39,15 @@ function createHoldCells(hold, onApproved) {
   ];
 }
 
-async function* filterPages(pages, isSelected) {
-  for await (const page of pages) yield { ...page, data: page.data.filter(isSelected) };
+/** It ends with `warning` after `MAX_SEARCHED_COUNT` items, so that an open tab does not read every run of a payday. */
+async function* filterPages(pages, isSelected, warning) {
+  let searchedCount = 0;
+  for await (const page of pages) {
+    searchedCount += page.data.length;
+    const isCut = searchedCount >= MAX_SEARCHED_COUNT && page.next_cursor !== null;
+    yield { ...page, data: page.data.filter(isSelected), warning: isCut ? warning : null };
+    if (isCut) return;
+  }
 }
 
 function iterateUnpaidRuns() {
@@ -51,6 +60,7 @@ function iterateUnpaidRuns() {
   return filterPages(
     iteratePages('/v1/pay-runs', parameters),
     (run) => run.owed.length > 0 || (run.missing_count > 0 && !run.has_cancellation),
+    `${SEARCH_LIMIT} The page Owed has the unpaid payouts of all.`,
   );
 }
 
@@ -61,9 +71,10 @@ function mountHoldTable(container, state, title, emptyText) {
     summarize: (holds) => formatNoun(holds.length, 'pay run'),
   });
   container.append(createCard(title, null, table.element));
-  const parameters = { allow_partial: true, limit: PAGE_SIZE };
+  const parameters = { allow_partial: true, awaiting_approval: state === 'awaiting_approval' };
   table.show({
-    createPages: () => filterPages(iteratePages('/v1/held-pay-runs', parameters), (hold) => hold.state === state),
+    createPages: () =>
+      filterPages(iteratePages('/v1/held-pay-runs', parameters), (hold) => hold.state === state, SEARCH_LIMIT),
     emptyText,
   });
 }

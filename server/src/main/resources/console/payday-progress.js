@@ -47,10 +47,10 @@ function createFinishTile(progress, cutOffMs) {
   return createTile('Expected finish', value, finishMs > cutOffMs ? 'danger' : 'good', cutOffText);
 }
 
-/** Returns the lowest of 2, 4, 10, 20, 40, 100 and so on that is at least `count`. */
+/** Returns the lowest of 2, 4, 6, 8, 10, 20 and so on that is at least `count`. */
 function getAxisMaximum(count) {
   const power = 10 ** Math.floor(Math.log10(Math.max(1, count)));
-  return [1, 2, 4, 10].map((factor) => factor * power).find((candidate) => candidate >= Math.max(2, count));
+  return [1, 2, 4, 6, 8, 10].map((factor) => factor * power).find((candidate) => candidate >= Math.max(2, count));
 }
 
 function createChart(progress, cutOffMs, width) {
@@ -73,7 +73,7 @@ function createChart(progress, cutOffMs, width) {
   const cutOffX = getX(cutOffMs);
   return svg(
     'svg',
-    { class: 'chart', viewBox: `0 0 ${width} 200`, role: 'img', 'aria-label': "The day's payouts against the cut-off" },
+    { class: 'chart unscaled', viewBox: `0 0 ${width} 200`, role: 'img', 'aria-label': "The day's payouts against the cut-off" },
     [0, maximum / 2, maximum].map((count) => [
       svg('line', { x1: area.left, x2: area.right, y1: getY(count), y2: getY(count) }),
       createText(area.left - 8, getY(count) + 4, 'end', formatCount(count)),

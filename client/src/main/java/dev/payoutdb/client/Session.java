@@ -224,6 +224,11 @@ public final class Session {
         return executor.list("/v1/held-pay-runs", tokens, Hold.class);
     }
 
+    /** Lists the pay runs that await an approval, by ID. */
+    public Listing<Hold> listUnapprovedPayRuns() {
+        return executor.list("/v1/held-pay-runs?awaiting_approval=true", tokens, Hold.class);
+    }
+
     /** Returns a cursor of the change feed that skips every change up to now. */
     public String getCurrentChangeCursor() {
         return getCurrentChangeCursor(null);

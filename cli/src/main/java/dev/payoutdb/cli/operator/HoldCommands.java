@@ -40,8 +40,10 @@ final class HoldCommands {
         protected int run(PayoutdbClient client, OperatorClient operator, Terminal terminal) {
             checkUsage(limit >= 1, "--limit must be at least 1");
             MissingShards missing = new MissingShards();
-            List<Hold> found = missing.streamAvailable(client.openSession().listHeldPayRuns())
-                    .filter(hold -> !onlyUnapproved || hold.state() == Hold.State.AWAITING_APPROVAL)
+            List<Hold> found = missing.streamAvailable(
+                            onlyUnapproved
+                                    ? client.openSession().listUnapprovedPayRuns()
+                                    : client.openSession().listHeldPayRuns())
                     .limit(limit + 1L)
                     .toList();
             List<Hold> shown = found.subList(0, Math.min(limit, found.size()));

@@ -46,11 +46,13 @@ public final class Approver {
     }
 
     /** Passes the default instance if the home shard does not answer. */
-    public void listHeldRuns(String employer, Consumer<PayFileReply> onReply) {
+    public void listUnapprovedRuns(String employer, Consumer<PayFileReply> onReply) {
         send(
                 employer,
                 PayFileRequest.newBuilder()
-                        .setListHeldRuns(HeldRunListing.newBuilder().setLimit(1_000)),
+                        .setListHeldRuns(HeldRunListing.newBuilder()
+                                .setOnlyUnapproved(true)
+                                .setLimit(1_000)),
                 onReply);
     }
 

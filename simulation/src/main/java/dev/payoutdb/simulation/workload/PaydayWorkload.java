@@ -12,6 +12,8 @@ import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.RunHoldView;
 import dev.payoutdb.core.topology.ProcessKind;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.history.PayoutModel;
@@ -49,6 +51,8 @@ public final class PaydayWorkload {
         final List<PayFile> files = new ArrayList<>();
         /** It was neither cancelled nor amended, so its first file must stay payable. */
         boolean isUnchanged = true;
+
+        boolean isCancelled;
 
         Run(String id, PaySchedule schedule) {
             this.id = id;
@@ -104,12 +108,14 @@ public final class PaydayWorkload {
             return;
         }
         Run run = runs.get(runs.size() - 1 - random.nextInt(Math.min(runs.size(), RECENT_RUN_COUNT)));
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(14)) {
             case 0, 1 -> addRows(run);
             case 2, 3 -> sendFile(random.drawElement(run.files), _ -> {});
             case 4, 5 -> amendRow(run);
             case 6 -> cancelRun(run);
             case 7 -> stepClock();
+            case 8 -> sendEditedFile(run);
+            case 9 -> sendKeyWithoutRun(run);
             default ->
                 approver.reviewRun(
                         run.id,
@@ -171,6 +177,65 @@ public final class PaydayWorkload {
                 _ -> {});
     }
 
+    /** Repeats the run's first file, and continues if that is admitted and the run is still held. A loss could free its keys. */
+    private void runIfHeld(Run run, Consumer<PayoutSubmission> action) {
+        PayFile file = run.files.getFirst();
+        if (!losesRecords) {
+            createClient(file)
+                    .killAfterRows(0)
+                    .payFile(outcome -> approver.reviewRun(run.id, review -> {
+                        PayoutSubmission row = random.drawElement(file.rows());
+                        if (outcome.isAdmitted()
+                                && review.stream()
+                                        .flatMap(held -> held.rows().stream())
+                                        .anyMatch(held -> held.getIdempotencyKey()
+                                                .equals(row.request().getIdempotencyKey()))) {
+                            action.accept(row);
+                        }
+                    }));
+        }
+    }
+
+    private void sendEditedFile(Run run) {
+        runIfHeld(run, row -> {
+            PayoutRequest edited = row.request().toBuilder()
+                    .setAmountMinor(row.request().getAmountMinor() + 1)
+                    .build();
+            PayFile file = new PayFile(
+                    run.files.getFirst().declaration(), List.of(new PayoutSubmission(edited, run.id, CLERK)));
+            createClient(file).killAfterRows(0).payFile(outcome -> {
+                // A cancelled run may take any row, because it sends none.
+                verify(
+                        !outcome.reply().getFile().hasHold() || run.isCancelled,
+                        "edited-row-held",
+                        "key=%s",
+                        edited.getIdempotencyKey());
+                cluster.getWorld().trace().countPath("payday.edited-file");
+            });
+        });
+    }
+
+    private void sendKeyWithoutRun(Run run) {
+        runIfHeld(
+                run,
+                row -> clients.createSession(Site.EAST)
+                        .writePayouts(
+                                List.of(row.request().toBuilder()
+                                        .clearSchedule()
+                                        .build()),
+                                results -> {
+                                    verify(
+                                            !(results.getFirst()
+                                                            instanceof
+                                                            Result.Success<WrittenPayout>(WrittenPayout written))
+                                                    || written.replayed(),
+                                            "held-key-paid",
+                                            "key=%s",
+                                            row.request().getIdempotencyKey());
+                                    cluster.getWorld().trace().countPath("payday.key-without-run");
+                                }));
+    }
+
     private void amendRow(Run run) {
         PayoutRequest original = random.drawElement(run.files.getFirst().rows()).request();
         run.isUnchanged = false;
@@ -222,6 +287,7 @@ public final class PaydayWorkload {
 
     /** The cancellation may miss shards. */
     private void cancelRun(Run run) {
+        run.isCancelled = true;
         run.isUnchanged = false;
         cluster.getShards().stream()
                 .filter(_ -> random.drawChance(0.8))
@@ -275,7 +341,7 @@ public final class PaydayWorkload {
     }
 
     private void approveHeldRuns(String employer) {
-        approver.listHeldRuns(
+        approver.listUnapprovedRuns(
                 employer,
                 reply -> reply.getHoldsList().stream()
                         .filter(hold -> hold.getState() == RunHoldView.State.AWAITING_APPROVAL)

@@ -178,7 +178,7 @@ class HeldKeyTest extends HoldScenario {
         assertThat(runClient(createClient(bonus).killAfterRows(0)).isAdmitted()).isTrue();
         cancelRun("bonuses");
 
-        runClient(createClient(amendment).killAfterRows(0));
+        runClient(createClient(declareRun("friday"), amendment).killAfterRows(0));
         payRows(bonus);
         cluster.runFor(LEAD_MS + 10_000);
 

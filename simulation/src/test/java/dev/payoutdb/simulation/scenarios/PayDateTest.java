@@ -16,6 +16,7 @@ import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
+import dev.payoutdb.core.proto.RunHoldView;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
@@ -260,6 +261,7 @@ class PayDateTest extends HoldScenario {
         startPayroll(seed);
         payAt("cancelled", createSchedule(DAY_MS), ANN, BOB);
         payAt("kept", createSchedule(DAY_MS), CYD);
+        assertThat(listUnapprovedRuns()).isEmpty();
         List<ShardBackup> backups = createBackups();
         Review staleReview = reviewRun("cancelled");
         approveRun("cancelled");
@@ -270,6 +272,7 @@ class PayDateTest extends HoldScenario {
 
         assertPaymentCount(0, ANN, BOB, CYD);
         assertThat(listHomeConditions()).contains("pay_runs_overdue");
+        assertThat(listUnapprovedRuns()).containsExactly("cancelled", "kept");
         assertThat(approveRun(staleReview, Approver.NAME).getError().getMessage())
                 .contains("digest");
         cancelRun("cancelled");
@@ -277,6 +280,7 @@ class PayDateTest extends HoldScenario {
         assertPaymentCount(1, CYD);
         assertPaymentCount(0, ANN, BOB);
         assertThat(listHomeConditions()).doesNotContain("pay_runs_overdue");
+        assertThat(listUnapprovedRuns()).isEmpty();
     }
 
     @SeededTest
@@ -403,5 +407,13 @@ class PayDateTest extends HoldScenario {
 
         advanceAllClocks(DAY_MS);
         assertPaymentCount(1, ANN, BOB);
+    }
+
+    private List<String> listUnapprovedRuns() {
+        return this.<PayFileReply>awaitResult(onReply -> approver.listUnapprovedRuns(Employers.DEFAULT, onReply))
+                .getHoldsList()
+                .stream()
+                .map(RunHoldView::getPayRunId)
+                .toList();
     }
 }

@@ -23,8 +23,8 @@ public final class FastClockAgent implements ClassFileTransformer {
 
     private FastClockAgent() {}
 
-    /** Writes the agent's jar into {@code directory}, and returns the JVM option that loads it. */
-    static String createJvmOption(Path directory) throws IOException {
+    /** Writes the agent's jar into {@code directory}, and returns the JVM options that load it. */
+    static String createJvmOptions(Path directory) throws IOException {
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
         manifest.getMainAttributes().putValue("Premain-Class", FastClockAgent.class.getName());
@@ -35,7 +35,8 @@ public final class FastClockAgent implements ClassFileTransformer {
             output.putNextEntry(new JarEntry(entryName));
             input.transferTo(output);
         }
-        return "-javaagent:" + jar;
+        // A class archive with linked classes excludes an agent.
+        return "-Xshare:off -javaagent:" + jar;
     }
 
     public static void premain(@Nullable String arguments, Instrumentation instrumentation) {

@@ -37,9 +37,9 @@ class WrongClockIT extends AbstractClusterTest {
 
     @Test
     void releasesNoRunEarlyAcrossAFailover(@TempDir Path agentDirectory) throws IOException {
-        String agentOption = FastClockAgent.createJvmOption(agentDirectory);
+        String agentOptions = FastClockAgent.createJvmOptions(agentDirectory);
         startCluster(
-                createOptions().putJvmOptions("node-*", agentOption).putJvmOptions("witness-0-central", agentOption));
+                createOptions().putJvmOptions("node-*", agentOptions).putJvmOptions("witness-0-central", agentOptions));
         String token = cluster.addCredential("clerk", Role.CLIENT, List.of(HoldRecorder.EMPLOYER));
 
         try (HoldRecorder holds =

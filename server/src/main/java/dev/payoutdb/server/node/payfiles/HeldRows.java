@@ -19,7 +19,7 @@ final class HeldRows {
 
     static PayFileReply.Builder listRuns(HoldBook book, String employer, HeldRunListing listing) {
         PayFileReply.Builder reply = PayFileReply.newBuilder();
-        book.listWaitingRuns(employer, listing.getAfterPayRunId(), listing.getLimit())
+        book.listWaitingRuns(employer, listing.getAfterPayRunId(), listing.getLimit(), listing.getOnlyUnapproved())
                 .forEach(payRunId -> reply.addHolds(HoldBook.createView(payRunId, book.getAppliedHold(payRunId))));
         return reply;
     }

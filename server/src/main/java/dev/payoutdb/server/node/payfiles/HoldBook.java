@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.HoldQuery;
 import dev.payoutdb.core.proto.RunHoldView;
 import dev.payoutdb.core.proto.StoredRunFiles;
@@ -20,6 +21,8 @@ import java.util.function.LongSupplier;
 final class HoldBook {
     private static final int DIGEST_BYTES = 12;
     private static final int PREFIX_BYTES = 2;
+    private static final char WAITING_LIST = 'p';
+    private static final char UNAPPROVED_LIST = 'u';
     private static final ByteString PRESENT = ByteString.copyFrom(new byte[] {1});
 
     static final ByteString DUE_START = createKey('d', "");
@@ -57,8 +60,14 @@ final class HoldBook {
         return dueKey.substring(PREFIX_BYTES + Long.BYTES).toStringUtf8();
     }
 
-    private static ByteString getListKey(String employer, String payRunId) {
-        return createKey('p', employer + '\0' + payRunId);
+    private static ByteString getListKey(char list, String employer, String payRunId) {
+        return createKey(list, employer + '\0' + payRunId);
+    }
+
+    private void putListed(char list, String payRunId, boolean isListed) {
+        for (String employer : List.of("", Employers.parseEmployer(payRunId))) {
+            rows.putRow(getListKey(list, employer, payRunId), isListed ? PRESENT : ByteString.EMPTY);
+        }
     }
 
     /** Epoch numbers repeat after a restore, and epoch IDs do not. */
@@ -99,9 +108,10 @@ final class HoldBook {
         StoredRunHold hold = changed.setLossId(getLossId()).build();
         rows.putRow(getHoldKey(payRunId), hold.toByteString());
         if (isWaiting(before) != isWaiting(hold)) {
-            for (String employer : List.of("", Employers.parseEmployer(payRunId))) {
-                rows.putRow(getListKey(employer, payRunId), isWaiting(hold) ? PRESENT : ByteString.EMPTY);
-            }
+            putListed(WAITING_LIST, payRunId, isWaiting(hold));
+        }
+        if (isUnapproved(before) || isUnapproved(hold)) {
+            putListed(UNAPPROVED_LIST, payRunId, isUnapproved(hold));
         }
         if (isWaiting(before) && before.getReleaseAtMs() != 0) {
             rows.putRow(getDueKey(before.getReleaseAtMs(), payRunId), ByteString.EMPTY);
@@ -130,11 +140,43 @@ final class HoldBook {
                 .toList();
     }
 
-    /** Returns the next runs of {@code employer}, or of all if it is empty, that are neither released nor cancelled. */
-    List<String> listWaitingRuns(String employer, String afterPayRunId, int limit) {
-        int prefixBytes = getListKey(employer, "").size();
+    private static boolean isUnapproved(StoredRunHold hold) {
+        return isWaiting(hold) && awaitsApproval(hold);
+    }
+
+    private boolean isUnapprovedListComplete() {
+        return Homes.readShardRow(rows).getIndexedLossId() == getLossId();
+    }
+
+    /** A loss voids approvals without changing their rows. So this lists those runs, a page in each task of {@link HomeRows}. */
+    void completeUnapprovedList(String afterPayRunId) {
+        if (isUnapprovedListComplete()) {
+            return;
+        }
+        List<String> payRunIds = listWaitingRuns("", afterPayRunId, WageClaims.PAGE_ROW_COUNT, false);
+        payRunIds.stream()
+                .filter(payRunId -> isUnapproved(getHold(payRunId)))
+                .forEach(payRunId -> putListed(UNAPPROVED_LIST, payRunId, true));
+        rows.awaitCommit(() -> rows.queueTask(WageClaims.PAGE_ROW_COUNT, () -> {
+            if (payRunIds.isEmpty()) {
+                Homes.updateShardRow(rows, shard -> shard.setIndexedLossId(getLossId()));
+            } else {
+                completeUnapprovedList(payRunIds.getLast());
+            }
+        }));
+    }
+
+    /**
+     * Returns the next runs of {@code employer}, or of all if it is empty, that are neither released nor cancelled.
+     *
+     * @param onlyUnapproved permits omitting those that await no approval
+     */
+    List<String> listWaitingRuns(String employer, String afterPayRunId, int limit, boolean onlyUnapproved) {
+        char list = onlyUnapproved && isUnapprovedListComplete() ? UNAPPROVED_LIST : WAITING_LIST;
+        int prefixBytes = getListKey(list, employer, "").size();
         return rows
-                .scanAppliedRows(getListKey(employer, afterPayRunId + '\0'), createKey('p', employer + '\1'), limit)
+                .scanAppliedRows(
+                        getListKey(list, employer, afterPayRunId + '\0'), createKey(list, employer + '\1'), limit)
                 .keySet()
                 .stream()
                 .map(key -> key.substring(prefixBytes).toStringUtf8())

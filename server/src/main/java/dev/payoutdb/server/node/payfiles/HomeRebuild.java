@@ -63,7 +63,7 @@ final class HomeRebuild {
                         && EpochStarts.assumesCurrentWitnesses(ledger.getStart()))
                 .findFirst();
         if (isRebuilt && unchecked.isEmpty()) {
-            isComplete = true;
+            finish();
         } else if (!WageServer.hasEveryPayout(context.getState())) {
             scope.schedule(CHECK_INTERVAL_MS, this::start);
         } else if (isRebuilt) {
@@ -71,6 +71,11 @@ final class HomeRebuild {
         } else {
             scanShards(requiredEpoch);
         }
+    }
+
+    private void finish() {
+        isComplete = true;
+        homes.rows.queueTask(1, () -> homes.holds.getBook().completeUnapprovedList(""));
     }
 
     /** The bank's log reveals old disks only to the shards of a lost payout's key and account, which need not include this one. */
@@ -121,7 +126,7 @@ final class HomeRebuild {
         Runnable finish = () -> {
             homes.updateShardRow(shard -> shard.setRebuiltEpoch(requiredEpoch)
                     .setCheckedEpoch(context.getCommitted().getEpoch()));
-            homes.rows.awaitCommit(() -> isComplete = true);
+            homes.rows.awaitCommit(this::finish);
         };
         homes.wageImport.importPayouts(
                 recentPayouts,

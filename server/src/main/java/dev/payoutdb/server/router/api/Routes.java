@@ -298,7 +298,7 @@ final class Routes {
     }
 
     private void addHoldRoutes(HoldEndpoints endpoints) {
-        addGet("/v1/held-pay-runs", CLIENT_READ, endpoints::listRuns, PARTIAL, CURSOR, LIMIT);
+        addGet("/v1/held-pay-runs", CLIENT_READ, endpoints::listRuns, "awaiting_approval", PARTIAL, CURSOR, LIMIT);
         addGet("/v1/pay-runs/{pay_run_id}/held-rows", CLIENT_READ, endpoints::listRows, CURSOR, LIMIT);
         addPost("/v1/pay-runs/{pay_run_id}/approve", Access.APPROVE, endpoints::approveRun);
     }

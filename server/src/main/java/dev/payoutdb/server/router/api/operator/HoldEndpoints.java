@@ -44,6 +44,7 @@ public final class HoldEndpoints {
 
     public void listRuns(Exchange exchange) {
         EmployerScope scope = exchange.getScope();
+        boolean onlyUnapproved = exchange.getQuery().getBoolean("awaiting_approval");
         String listName = "held pay runs" + scope.getCursorSuffix();
         int limit = Math.min(exchange.getQuery().getLimit(), MAX_RUNS_PER_PAGE);
         boolean allowsPartial = exchange.getQuery().getBoolean("allow_partial");
@@ -51,6 +52,7 @@ public final class HoldEndpoints {
         PayFileRequest request = PayFileRequest.newBuilder()
                 .setEmployer(scope.employer())
                 .setListHeldRuns(HeldRunListing.newBuilder()
+                        .setOnlyUnapproved(onlyUnapproved)
                         .setAfterPayRunId(Strings.nullToEmpty(Cursors.decode(listName, exchange.getQuery())))
                         .setLimit(limit))
                 .build();
@@ -69,7 +71,10 @@ public final class HoldEndpoints {
                     .sorted(Comparator.comparing(RunHoldView::getPayRunId, PayRunPageMerger.ID_ORDER))
                     .limit(limit)
                     .toList();
-            exchange.replyArray("data", page, HoldEndpoints::writeHold, json -> {
+            List<RunHoldView> selected = page.stream()
+                    .filter(view -> !onlyUnapproved || view.getState() == RunHoldView.State.AWAITING_APPROVAL)
+                    .toList();
+            exchange.replyArray("data", selected, HoldEndpoints::writeHold, json -> {
                 json.writeStringField(
                         "next_cursor",
                         page.size() < limit
