@@ -80,7 +80,21 @@ the amendment from the two files' common hold. It now also requires that the ori
 | 276,000 runs of one payout, due at one instant on one home shard | Loading took 293 s. First receipt after 2.1 s, half after 92 s, the last after 177 s: 1,557 a second. Slow commits caused two switchovers during the release. Everyone was paid once, and nobody early. |
 
 On a separate machine, beside one other benchmark, a single run of 300,000 payouts in 4,850 runs on 3 shards reached 10,544 a second for each shard, including a failover with a gap of 7,688. The first receipt came after 1.1 s, and the last after 9.5 s.
-The time of a failover with millions of held payouts is not measured.
+
+One shard then ran on 4 cores of a shared machine with a load average of 100 to 220, without latency between the sites. It held 400,000 payouts in 40,000 runs. The cases followed each other, and did not alternate.
+
+| Case | Result |
+|---|---|
+| From the kill of an idle primary to the receipt of a new payout, with no other payout | 0.77, 0.54 and 0.57 s |
+| The same with all of them held | 0.50, 0.33 and 0.32 s |
+| The same with all of them paid | 0.36, 0.48 and 0.53 s |
+| The first 100 of the day's runs | 0.24, 0.09 and 0.08 s |
+| A run of 3 rows behind 300,000 released payouts, until it reads as paid, with 4 bank requests a second | 1.0, 1.1, 1.3, 1.5, 2.7 and 6.2 s |
+| The same while the release was still moving payouts | 17.4, 21.9 and 8.3 s |
+
+So holding does not slow a failover at this size. Millions of held payouts are not measured. **The urgent runs missed their 2 s.** The processes lacked CPU time: heartbeats took up to 2.3 s, and the primary role moved several times.
+A repetition with 100,000 payouts, at a load average above 330, gave 39.6 s during the release and 0.9 to 8.6 s after it. Neither separates the machine from the design, so this needs a quiet machine.
+The release is not paced. It moves every due payout at once, also when the bank takes far fewer, so it is the first suspect.
 
 ## Used keys
 
