@@ -14,7 +14,7 @@ final class CopyBalancer {
     static final long INTERVAL_MS = 500;
 
     /** The estimated remaining times above which an untried source is tried. */
-    private static final long EARLY_TRIAL_MS = 2_000;
+    private static final long EARLY_TRIAL_MS = 4_000;
 
     private static final long LATE_TRIAL_MS = 6_000;
 
