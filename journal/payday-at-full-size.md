@@ -4,7 +4,7 @@
 
 One machine cannot show whether 40 shards, with their shared witnesses, gateways and routers, carry 30 million payouts in 10 minutes, with 120,000 a second for 60 s and 200,000 reads a second,
 through a primary's crash and a region's loss with gaps of 500,000. By the [CPU costs](tenfold-load-results.md), the peak needs over 60 cores, and 40 recoveries at once need more.
-Run 1, with 6 shards, rehearsed it. Each figure is from one run.
+Runs 1 and 3 were rehearsals with 6 shards. Each figure is from one run. [Run 4](#where-the-time-goes-run-4-on-5a6493d0) has the newest.
 
 ## Conditions
 
@@ -100,5 +100,91 @@ A primary on a machine with 62% of its time withheld then answered almost no pag
 
 - **The second west follower competes with the standby.** Run 1's CPU times suggested that. Those followers belonged to shards that had already failed over.
 - **The stall's rule missed a string that spans two fragments of a packet.** It leaked again with another algorithm: for four shards of the region, and for the crash, whose gap was 2,581 and which paid again after 1.0 s.
-  The rule marks only the connections that a follower dials.
+  In runs 3 and 4 the rule also marked incoming connections, and dropped the first line of untracked ones. It did not leak there.
 - **The check waits for the machine that we looked at first.** We destroyed it, which did not help.
+
+## The changes after run 2
+
+No change was timed by itself on the 40 shards, and the application of records also became faster meanwhile.
+
+| Change | Evidence |
+|---|---|
+| A witness's young generation has 256 MiB, which stay resident. | Its pauses during the copies fell from 3.1 to 3.5 s to 0.5 to 0.7 s. |
+| A copy that its source limits tries a second witness (`CopyBalancer`). Every other shard of a group does so early. | In run 3 the west witness lost 47% of its time to the hypervisor. Four copies moved to central, and ended at 4.2 to 8.5 s. The one that stayed in west ended at 11.6 s. |
+| A trial is measured only after its first 500 ms. | In run 3, two copies judged the far witness by its slow start, and returned to one that was less than half as fast. That crash took 10.0 s. |
+| The standby's role moves only to a peer that leads by a tenth of the lag. | With all of west stalled, a lead of a few records had moved the role in about half of the shards. One machine then recovered four shards. In run 4 each recovered two. |
+| An overloaded queue of listings serves the newest first. | A unit test. Run 4 did not overload it. |
+| The generators divide the ledgers' entries, and look receipts up in parallel. They use G1, because ZGC spent 35% of their loops on committing memory. | The check of 30 million payouts took under 3 minutes. |
+
+Not built:
+
+- **Reading stripes of the gap from both witnesses at once.** It needs a buffer that restores their order, and gains only for a single failover, which its application limits.
+- **Moving at random, in proportion to the rates.** A rate that was measured at a crowded witness is stale once the others have left, so all readers would end at the second one.
+
+In run 4's crash, the copy left a healthy west witness with 2.03 s remaining, and took 0.6 s longer by that estimate. The application hid it. The threshold for an early trial was raised from 2 to 4 s afterwards, without another run.
+
+## Where the time goes: run 4, on 5a6493d0
+
+The same machines' sizes, and the same payday **in half the time:** `--duration 302 --peak-at 50 --peak-for 222`. The crash was at second 232, and the region's loss at 257.
+Shard 0's role had returned to east by then, so it failed over with a gap of 163. The hypervisor withheld 14% of an east machine's time.
+
+| The job | Measured | Run 2 | Limit, counted as above |
+|---|---|---|---|
+| 30,086,042 payouts at the bank | **303.5 s.** Half had arrived at 158.5, and 90% at 267. | 625.5 s of 600 | 302.3 s |
+| The peak, before the region's loss | **120,000 a second for 207 s,** beside 199,000 reads | 117,000 for 45 s | As offered |
+| A crash at the peak, with a gap of 531,841 | **5.5 s** | 6.4 s in run 1 | 1.2 s |
+| The region's loss at the peak, 39 gaps of 491,000 to 608,000 | **27.6 s** | 40.5 s | 2.2 s |
+
+| Phase, in seconds from its start | First shard | 50% | 90% | Last |
+|---|---|---|---|---|
+| The payday: a shard's last receipt | 302.6 | 302.9 | 302.9 | 303.0 |
+| The region's loss, over 40 shards: detected | 1.2 | 1.3 | 1.4 | 1.5 |
+| Sealed | 1.5 | 1.6 | 1.9 | 2.0 |
+| Gap copied | 1.5; of the large gaps 2.9 | 6.5 | 8.2 | 11.9 |
+| Promoted, and signed off | 1.6; 3.3 | 8.8 | 13.1 | 22.7 |
+| A new payout at the bank | 2.1; 3.9 | **10.6** | **15.5** | **27.6** |
+
+The crash was detected at 0.18 s, sealed at 0.29, copied at 3.29 and signed off at 4.91. Until then the standby used 2.6 cores. Its loop ran for 75% of the time, was paused by collections for 12%, and waited for a core for 10%.
+
+| Requests: p50 and p99 in ms, in the seconds | 70–232, peak | 232–257, peak and crash | 257–272, the region's loss | 272–302, steady in west |
+|---|---|---|---|---|
+| Acknowledgement | 319, 1,720 | 389, 5,374 | 10,093, 12,845 | 10,682, 37,487 |
+| From the request to its receipt, of every 200th payout | 954, 2,622 | 940, 14,426 | 11,215, 36,681 | 1,208, 21,680 |
+| Read | 28, 2,687 | 33, 1,556 | 2,818, 12,517 | 52, 8,389 |
+| Reads that were refused, failed or dropped | 0.6% | 0.004% | 43% | 8% |
+
+An acknowledgement counts in the second in which it arrived, and a receipt in that of its request. No write was given up. [The series](data/payday-run-4.csv) has every second.
+
+| Mean share of a machine's time | Computing | Sending: the kernel and the tunnel's share of it | Waiting for disk | Withheld | Idle |
+|---|---|---|---|---|---|
+| Peak: east nodes | 25% | 29%, 11% | 1% | 14% | 32% |
+| Peak: routers and generators | 33% | 31%, 9% | 0% | 11% | 26% |
+| Peak: central witnesses | 8% | 27%, 11% | 5% | 25% | 34% |
+| Peak: central gateways | 12% | 15%, 6% | 0% | 11% | 62% |
+| The region's loss, up to its 90%: west nodes | 48% | 26%, 8% | 0% | 6% | 19% |
+| West witnesses | 11% | 26%, 9% | 2% | 17% | 43% |
+| Central witnesses | 19% | 25%, 8% | 2% | 25% | 30% |
+| Routers and generators | 52% | 18%, 5% | 0% | 7% | 23% |
+
+At the peak the product used 79 cores: 45 in nodes, 28 in routers, 4 in witnesses and 2 in gateways.
+
+**Why the last were last.** The last two shards shared one machine, which was 4 to 5% idle and lost 19% of its time to the hypervisor. They had copied their gaps by 7.7 s, and applied them until 17.7 and 22.7 s,
+while their loops were runnable but not running for 39 and 46% of the time. That machine's other two nodes, whose shards had already recovered, took 1.3 of its cores to catch up. The next shard paid at 21.1 s.
+No shard failed over again during the load.
+
+**The check.** P1 to P4 were kept in all 16 histories: 30,086,042 payouts sent, acknowledged, stored and paid, and 12.4 million checked reads. The bank had as many receipts, and no second arrival. The 20,525,717 payouts that were found
+in ledgers equal the ledgers' counts. None was uncertain or unresolved. That is the checkers' first pass. They repeated it because a switchover, without a gap, added a ledger meanwhile, and we stopped the second pass.
+
+## What stands in the way
+
+| Gap to the limit | The measurement | Next step |
+|---|---|---|
+| The region's loss takes 12 times its limit, and its median shard 5 times. West's processors now limit it. | Up to the 90%, the standbys used 52 cores, which is 20 core-seconds each. Their loops had 31% of that, C2 21%, disk and parsing threads 18%, and the collector 9%. A loop waited for a core almost as long as it ran. | Compiled code before the failover, and less work beside the loop |
+| The other followers catch up while their machine's standbys still recover. | They used 19 cores in that time. | A follower cannot see its machine's other processes. It would need a lower priority, or a delay after a region's loss. |
+| The idle west routers are cold. | C2 took 15 of their 41 cores. | Send some of the traffic through each router. |
+| The copies take 6.5 s instead of 1.9. | A witness reads each small chunk with a system call of its own. Those threads still have the largest share of a west witness. | One sequential read for all shards of a journal |
+| An acknowledgement takes 319 ms instead of about 35. | No machine was saturated, but a router's or a primary's loop waited for a core for half as long as it ran. A batch of 100 waits twice for the slowest of about 37 shards. | Machines whose time is not withheld, before any change of the product |
+| A receipt takes 0.95 s at the peak, against 0.32 s at a third of it. | The gateways and the bank were mostly idle. The two central gateways both sent. | Not investigated. `max_in_flight_payouts` and the shared limit of 60 requests a second are the candidates. |
+
+Not measured at this size: pay runs and many employers, a history of 150 million payouts a shard, and a rate above 120,000 a second.
+In the first 25 s of each full run, when every process was cold, two to four shards failed over without a fault, and lost nothing.
