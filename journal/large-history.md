@@ -11,6 +11,7 @@ No cluster had run on [row files](row-files.md) with a large history. `bench fil
 | Each page of a backup sought in every run. | A snapshot keeps its cursor. | Not measured |
 | A follower never reads its filters, so a new primary could find them evicted, and would read them on its event loop. | A start and each verification preload them: 2.7 bytes a payout. | Not measured |
 | A restarted primary spent 65 µs for each new payout on reading old ones. | None in the product. The filled payouts were all new and in no file, so the home shard was importing them. They are now 70 days old. | |
+| An empty node gave up its first source, which had not answered within 2.5 s on a busy machine. A checkpoint reads the end of each of about 300 tables. After three such sources the node would copy rows, for hours. | That timeout grows by 1 s for each 10 million positions, up to 30 s. | Not measured |
 | Writing a generation waited for two cache misses a row, and sealing for one. | Both load 32 rows ahead, and a new tail's table starts at its predecessor's size. | In one profile each: writing 2.6 to 1.8 µs a payout, and sealing 2.6 to 2.1 |
 | Sealing competed with a failover. | It waits while tails fill at over 50 MB/s, for up to 10 tails. | Not measured by itself |
 

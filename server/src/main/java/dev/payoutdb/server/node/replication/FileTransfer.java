@@ -29,6 +29,9 @@ final class FileTransfer implements StateTransfer {
     private static final int MAX_PAGES_IN_FLIGHT = 8;
     private static final long FIRST_REPLY_TIMEOUT_MS = 2_500;
 
+    /** Before its first reply, a source links every file, and reads the end of each table. */
+    private static final long POSITIONS_PER_CHECKPOINT_MS = 10_000;
+
     /** Another source has other files, so this one gets time to restart. */
     private static final long RESTART_TIMEOUT_MS = 30_000;
 
@@ -45,18 +48,20 @@ final class FileTransfer implements StateTransfer {
     private final Listener listener;
     private final SnapshotChannel channel;
     private final long startedAtMs;
+    private final long firstReplyTimeoutMs;
 
     private @Nullable Copy copy;
     private long receivedBytes;
     private long lastPageAtMs;
 
-    /** {@code oldestApplied} has the lowest epoch and position of a useful state. */
+    /** {@code oldestApplied} has the lowest epoch and position of a useful state. The shard has reached {@code committedPosition}. */
     FileTransfer(
             ShardContext context,
             KeyValueStore store,
             StoreTaskQueue storeTasks,
             String source,
             LogPoint oldestApplied,
+            long committedPosition,
             Listener listener) {
         this.context = context;
         this.store = store;
@@ -68,12 +73,14 @@ final class FileTransfer implements StateTransfer {
         scope = context.createScope();
         channel = new SnapshotChannel(context, scope, source);
         startedAtMs = context.getMonotonicMs();
+        firstReplyTimeoutMs =
+                Math.min(RESTART_TIMEOUT_MS, FIRST_REPLY_TIMEOUT_MS + committedPosition / POSITIONS_PER_CHECKPOINT_MS);
     }
 
     @Override
     public void start() {
         channel.start(
-                () -> receivedBytes == 0 ? FIRST_REPLY_TIMEOUT_MS : RESTART_TIMEOUT_MS,
+                () -> receivedBytes == 0 ? firstReplyTimeoutMs : RESTART_TIMEOUT_MS,
                 () -> listener.onFailed("it does not answer"));
         scope.repeat(SnapshotChannel.KEEP_ALIVE_INTERVAL_MS, this::requestRetention);
         requestCheckpoint();

@@ -137,7 +137,8 @@ public final class SnapshotLoader implements StateTransfer.Listener {
                 : Protos.createPoint(
                         committed.getEpoch(),
                         Math.max(0, committed.getPosition() - context.getSetting(Setting.NODE_RETENTION_POSITIONS)));
-        return new FileTransfer(context, store, storeTasks, fileSource.get(), oldestApplied, this);
+        return new FileTransfer(
+                context, store, storeTasks, fileSource.get(), oldestApplied, committed.getPosition(), this);
     }
 
     /** Ends the transfer, and keeps its rows for the next one. */
