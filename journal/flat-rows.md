@@ -70,5 +70,5 @@ The change filter of a lagging follower removed two hashes for each applied payo
 
 ## What is left
 
-A payout that outlives its generation costs twice as much, because it is encoded, written and decoded once more. That is every payout of a long backlog. In the last run above, lookups of rows that have left the cache took 0.35 s of the loop, encoding and packing 0.32 s, and the indexes 0.2 s. Calling eight listeners for each row took 0.24 s, and only those that observe rows are now called; that was not timed alone. Rows in arrays, which a batch names by their index,
+[A later entry](apply-cache-misses.md) continues from here. A payout that outlives its generation costs twice as much, because it is encoded, written and decoded once more. That is every payout of a long backlog. In the last run above, lookups of rows that have left the cache took 0.35 s of the loop, encoding and packing 0.32 s, and the indexes 0.2 s. Calling eight listeners for each row took 0.24 s, and only those that observe rows are now called; that was not timed alone. Rows in arrays, which a batch names by their index,
 would remove most of the lookups. The loop could also leave the encoding to the writer, if finished rows were cheap for the collector.
