@@ -30,6 +30,9 @@ final class Link {
     private static final int MAX_QUEUED_MESSAGES = 1_000;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
 
+    /** An exiting process may still accept a dial, and then reset it or begin its handshake. Neither is a refusal. */
+    private static final int EXIT_PROBE_COUNT = 3;
+
     private final NettyNetwork network;
     private final String peer;
     private final String processName;
@@ -44,8 +47,8 @@ final class Link {
     private long dialTimerDeadlineMs;
     private boolean connecting;
     private boolean keptConnected;
-    /** The peer has closed the last connection, and the next dial shows whether its process has exited. */
-    private boolean probingExit;
+    /** Positive while the peer has closed the last connection, and the next dial may show that its process has exited. */
+    private int remainingExitProbeCount;
 
     private long backoffMs;
     private long lastFailureAtMs;
@@ -137,7 +140,7 @@ final class Link {
         return currentConnection == null
                 && dialedConnection == null
                 && !connecting
-                && (keptConnected || !queue.isEmpty())
+                && (keptConnected || !queue.isEmpty() || remainingExitProbeCount > 0)
                 && network.canDial(peer);
     }
 
@@ -178,15 +181,15 @@ final class Link {
     }
 
     private void finishExitProbe(boolean refused) {
-        if (probingExit && refused) {
+        if (remainingExitProbeCount > 0 && refused) {
             network.findExitListener().orElseThrow().accept(peer);
         }
-        probingExit = false;
+        remainingExitProbeCount = refused ? 0 : Math.max(0, remainingExitProbeCount - 1);
     }
 
     void handleEstablished(Connection connection, boolean accepted) {
         currentConnection = connection;
-        probingExit = false;
+        remainingExitProbeCount = 0;
         if (redialer.completeReplacement(connection)) {
             LOG.info("Replaced the stalled connection to peer={}", peer);
             Stream<Connection> stalled =
@@ -235,7 +238,7 @@ final class Link {
                 if (reason == CloseReason.DISCONNECTED
                         && network.findExitListener().isPresent()
                         && network.canDial(peer)) {
-                    probingExit = true;
+                    remainingExitProbeCount = EXIT_PROBE_COUNT;
                     dialBack();
                 }
             }

@@ -39,6 +39,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -478,6 +479,26 @@ class NettyNetworkTest {
 
         east.close();
         assertThat(exitedPeers.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(EAST);
+    }
+
+    @Test
+    void reportsAnExitIfTheFirstNewConnectionIsStillAnswered() throws Exception {
+        TestPeer west = startPeer(WEST);
+        BlockingQueue<String> exitedPeers = new LinkedBlockingQueue<>();
+        west.loop.execute(() -> west.network.setExitListener(exitedPeers::add));
+        Socket probe;
+        try (ServerSocket exitingListener = new ServerSocket()) {
+            exitingListener.bind(topology.getProcess(EAST).listenAddress().resolve());
+            exitingListener.setSoTimeout((int) TIMEOUT.toMillis());
+            connectRaw(EAST, Lane.CONTROL).close();
+            probe = exitingListener.accept();
+        }
+
+        try (probe) {
+            assertThat(probe.getInputStream().read()).isPositive();
+            probe.getOutputStream().write("no TLS record".getBytes(StandardCharsets.US_ASCII));
+            assertThat(exitedPeers.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isEqualTo(EAST);
+        }
     }
 
     @Test
