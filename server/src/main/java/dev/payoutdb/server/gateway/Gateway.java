@@ -362,6 +362,10 @@ public final class Gateway {
                             : status);
         }
         report.addAllStatuses(statuses);
+        if (request.getBatchQuery().getAllPulls() && phase == Phase.RUNNING) {
+            // The report may complete a recovery, whose first batch would otherwise go to a gateway of lower rank.
+            channels.getChannel(puller).pullAndSend(environment.loop().monotonicMillis(), falseRefusalVersion);
+        }
         environment
                 .network()
                 .send(peer, Protos.createReply(request).setBatchReport(report).build());

@@ -23,6 +23,22 @@ import java.util.List;
 /** Every acknowledged payout is in exactly one place after a failover, and has its body if any copy survives. */
 class GapLedgerTest extends EvidenceOnlyScenario {
     @SeededTest
+    void givesTheFirstBatchAfterASilentDeathToTheThirdSite(long seed) {
+        start(seed);
+        PacketFilter lostReports = network.dropPackets(matchTo(firstPrimary, MessageCase.BATCH_REPORT));
+        writePayout();
+        awaitMatch(lostReports);
+        network.slowPackets(matchTo(getMachine("gateway-central"), MessageCase.BATCH_QUERY), 20, 0);
+        firstPrimary.crashSilently();
+        List<Packet> handovers = recordPackets(Scenario::isBatchHandover);
+
+        write(clients.createSession(Site.EAST), createRequest());
+        runUntil("a batch is handed over", () -> !handovers.isEmpty());
+
+        assertThat(handovers.getFirst().destination()).isEqualTo("gateway-central");
+    }
+
+    @SeededTest
     void listsExactlyTheUnreplicatedPayoutsAfterTheRegionIsDestroyed(long seed) {
         start(seed);
         writePayouts(2);
