@@ -135,6 +135,7 @@ public final class BenchCommand {
             if (secondDeathSeconds != null && (region || noBurst)) {
                 throw new CommandException("--second-death cannot be combined with --region or --no-burst");
             }
+            traffic.retryUnansweredReads = region;
             return super.call();
         }
     }

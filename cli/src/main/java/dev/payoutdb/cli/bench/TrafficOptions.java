@@ -136,6 +136,9 @@ final class TrafficOptions {
     @Option(names = "--retry-at-once", description = "Retry refusals without a delay, up to 10 times for a read.")
     boolean retryAtOnce;
 
+    /** Set by a benchmark that destroys a router, with the reads that it holds. */
+    boolean retryUnansweredReads;
+
     LoadProfile createProfile(int shardCount, int generatorCount, Duration duration) {
         return LoadProfile.builder()
                 .payoutsPerSecond(payoutsPerShard * (hotShard == null ? shardCount : 1) / generatorCount)
@@ -153,7 +156,7 @@ final class TrafficOptions {
                 .tokenFraction(tokenFraction)
                 .budgetsMs(budgetsMs)
                 .remoteFraction(remoteFraction)
-                .retryAtOnce(retryAtOnce)
+                .retryAtOnce(retryAtOnce).retryUnansweredReads(retryUnansweredReads)
                 .duration(duration)
                 .build();
     }

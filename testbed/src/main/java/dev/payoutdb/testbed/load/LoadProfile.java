@@ -44,6 +44,7 @@ public final class LoadProfile {
     List<Long> budgetsMs = List.of(0L, 100L, 1_000L, 5_000L, 30_000L, 120_000L);
     double remoteFraction;
     boolean retryAtOnce;
+    boolean retryUnansweredReads;
     double abandonFraction;
     Duration duration = Duration.ofMinutes(10);
 
@@ -172,6 +173,12 @@ public final class LoadProfile {
         @CanIgnoreReturnValue
         public Builder retryAtOnce(boolean retryAtOnce) {
             profile.retryAtOnce = retryAtOnce;
+            return this;
+        }
+
+        /** Sends a read once more if its router gave no reply, as the SDK does. Refusals stay final. */
+        public Builder retryUnansweredReads(boolean retryUnansweredReads) {
+            profile.retryUnansweredReads = retryUnansweredReads;
             return this;
         }
 

@@ -126,9 +126,7 @@ final class ReadOperation {
                 : reply.parseProblem();
         if (problem == null) {
             countAnswer(exchange);
-        } else if (traffic.recordProblem(problem, formatUri())
-                && traffic.profile().retryAtOnce
-                && attemptCount < MAX_ATTEMPTS) {
+        } else if (traffic.recordProblem(problem, formatUri()) && mayRetry(reply)) {
             traffic.statistics().addCount(Metric.READ_RETRIES, 1);
             sendAttempt();
             return;
@@ -137,6 +135,12 @@ final class ReadOperation {
         }
         traffic.statistics().recordRequest(false, shards, scheduledMicros, exchange.receivedMicros(), problem != null);
         onFinished.run();
+    }
+
+    private boolean mayRetry(Reply reply) {
+        return traffic.profile().retryAtOnce
+                ? attemptCount < MAX_ATTEMPTS
+                : traffic.profile().retryUnansweredReads && reply.getStatus() == 0 && attemptCount == 1;
     }
 
     /** Returns the refusal of an item of a bulk lookup, if there is one. */
