@@ -156,7 +156,8 @@ final class TrafficOptions {
                 .tokenFraction(tokenFraction)
                 .budgetsMs(budgetsMs)
                 .remoteFraction(remoteFraction)
-                .retryAtOnce(retryAtOnce).retryUnansweredReads(retryUnansweredReads)
+                .retryAtOnce(retryAtOnce)
+                .retryUnansweredReads(retryUnansweredReads)
                 .duration(duration)
                 .build();
     }

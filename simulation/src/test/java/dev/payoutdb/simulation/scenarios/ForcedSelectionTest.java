@@ -4,8 +4,10 @@ import static dev.payoutdb.simulation.cluster.ClusterConfig.SPARE_WITNESS_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Iterables;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.RecoverySource;
 import dev.payoutdb.core.proto.RecoverySource.Defect;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -522,11 +524,28 @@ class ForcedSelectionTest extends ForcedScenario {
     @Test
     void discardsADamagedWitnessThatFirstAnswersDuringTheCandidacyOnlyOnRequest() {
         Machine survivor = keepPayoutAtOneWitness(2);
+        assertThat(getLastChunk()).isNotEqualTo(getChunk(witnessedKey));
         flipBit(survivor, witnessedKey);
 
         forceFailoverBeforeFirstAnswerOf(survivor, () -> forceFailoverWithSurvivor(standby));
 
+        assertStartsNoEpochWithoutWaiver(Defect.DAMAGED);
+    }
+
+    @Test
+    void discardsAWitnessWithADamagedLogEndThatFirstAnswersDuringTheCandidacyOnlyOnRequest() {
+        Machine survivor = keepPayoutAtOneWitness(2);
+        survivor.damageJournal(disk -> disk.flipBitIn(getLastChunk().getEvidence()));
+
+        forceFailoverBeforeFirstAnswerOf(survivor, () -> forceFailoverWithSurvivor(standby));
+
         assertStartsNoEpochWithoutWaiver(Defect.NOT_READMITTED);
+    }
+
+    private LogChunk getLastChunk() {
+        return Iterables.getLast(cluster.getMonitor().getHistory(0).getRecords())
+                .chunk()
+                .getChunk();
     }
 
     /** Restarts {@code survivor}, and holds its packets until {@code request} has had its first check. */

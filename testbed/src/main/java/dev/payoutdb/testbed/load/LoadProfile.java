@@ -177,6 +177,7 @@ public final class LoadProfile {
         }
 
         /** Sends a read once more if its router gave no reply, as the SDK does. Refusals stay final. */
+        @CanIgnoreReturnValue
         public Builder retryUnansweredReads(boolean retryUnansweredReads) {
             profile.retryUnansweredReads = retryUnansweredReads;
             return this;
