@@ -48,3 +48,39 @@ One with 500,000 took over 6 s, which exceeds the limit, and still refused about
 
 Two earlier runs with 1,500 reads a second refused most reads as `overloaded`, before the death too:
 their routers were starved, and had not finished their warm-up.
+
+## The slowest reads, again
+
+On the idle machine the slowest read still took 2.0 s, although the shard paid after 0.7 s. A trace counted the router's results by node and status, for each 150 ms.
+
+| ms after the death | What the trace showed | Cause | Change |
+|---|---|---|---|
+| 450 to 750 | The new primary refused 234 reads, and 124 were delayed by 200 to 500 ms. | It gets the held reads when it becomes active, one commit before its ledger's result. | They wait on that primary, for up to 1 s. |
+| 1,200 to 1,650 | Arrivals fell from 800 to about 200, because all 1,024 connections were waiting. Two followers then refused 983 reads at once. | A follower waits 1.5 s for a probe if its change filter is live. The new primary answers those probes, but a filter carries nothing across an epoch start. | A follower that has heard of a later epoch counts as lagging, and waits for nothing. |
+
+In the simulation, such a read took 1.3 to 1.6 s before, and now under 0.5 s (`FailoverReadTest`). On the idle machine, the slowest read of a crash with a gap of 50,000 took 0.73 to 0.92 s in five runs, which paid again after 0.56 to 0.73 s.
+The two changes were not timed apart. After a silent death it still took 2.5 s, against 1.8 s to paying again, in one run.
+
+## Recoveries of over 5 s
+
+With a gap of a million, 2,272 reads failed because the recovery outlasted the hold. A router now polls the candidate's applied position. While that rises, the shard does not count as down, and a read is held as long as a write, for
+`write_timeout_ms`. The limit of 10,000 held reads for each loop is the same. Reads with a large budget were already answered by the followers meanwhile.
+
+The benchmarks' generator gave up on a read after 5 s, and now does after 15 s, as on a write. The SDK waits 20 s.
+
+**What failed.** The first version held every read for 10 s, also without any candidate. An existing test caught that. Then a real recovery of 8 s, on one shared core, still refused 3,079 reads. The held reads had overloaded the new primary for a
+second, and the routers' throttle needed 3.5 s more to open, because its limit grew by only an eighth in each 250 ms. After a second without a refusal, the limit now doubles in each 250 ms. With half a second, an overloaded primary got 5% more reads
+than its test allows. That real run was not repeated, and neither was the gap of a million.
+
+## Three shards
+
+An earlier run with three shards had a read p99 of 11.5 s before the death. A local cluster gives its routers one loop for five shards, and that loop was 78 to 94% busy with 15,000 reads a second on an idle host. So a busy host saturates it. With
+`--router-loops 4`, no thread was above 70% after the routers' warm-up.
+
+| Router loops | p99 of the other shards, ms | Before the stall | Through the death |
+|---|---|---|---|
+| 1, before these changes | Writes; reads | 55; 47 | 227; 457 |
+| 4 | Writes; reads | 59; 48 | 92; 767 |
+
+**The aim of 1.5 times is missed,** narrowly for writes and widely for reads, in one run each. The cause for reads is not proven. The payroll that fills the gap ends just before the death, and already raises their p99 to 379 ms.
+And the API has only HTTP/1.1, so each of over a thousand held reads keeps a connection, and the next reads of every shard wait for a TLS handshake. A run with connections that are opened in advance would tell the two apart.

@@ -20,6 +20,9 @@ final class NodeService implements Service {
     /** Leaves the CPU to a starting node's own work, and to that of other processes on its machine. */
     private static final long WARM_UP_DELAY_MS = 8_000;
 
+    /** The witness may have restarted since its last warm-up. See journal/failover-timeline.md. */
+    private static final long WITNESS_WARM_UP_INTERVAL_MS = 60_000;
+
     private final LoopRuntime runtime;
     private final OpenNode opened;
 
@@ -43,7 +46,15 @@ final class NodeService implements Service {
                     node::isIdleStandby,
                     count -> LOG.info("Warmed up with payout_count={} in memory", count));
             environment.loop().schedule(WARM_UP_DELAY_MS, warmUp::startRound);
+            environment.loop().schedule(WARM_UP_DELAY_MS, () -> warmUpWitness(environment, node));
         }
+    }
+
+    private static void warmUpWitness(Environment environment, Node node) {
+        if (node.isIdleStandby()) {
+            node.warmUpWitness();
+        }
+        environment.loop().schedule(WITNESS_WARM_UP_INTERVAL_MS, () -> warmUpWitness(environment, node));
     }
 
     private static OpenNode openNode(DataDirectory directory, Environment environment) {

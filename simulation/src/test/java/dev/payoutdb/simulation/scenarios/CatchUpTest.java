@@ -75,6 +75,28 @@ class CatchUpTest extends Scenario {
     }
 
     @SeededTest
+    void warmsUpTheNearestWitnessOnlyWhileNoCopyCanRun(long seed) {
+        start(seed);
+        List<String> keys = writeGap();
+        List<Packet> pages = recordPackets(matchTo(standby, MessageCase.CHUNK_PAGE));
+        standby.getLoop().runTask(standby.getNode()::warmUpWitness);
+        cluster.runFor(100);
+        assertThat(pages)
+                .extracting(Packet::source)
+                .containsExactly(getWitness(Site.WEST).getName());
+
+        firstPrimary.cutPower();
+        awaitApplied(standby, keys.getLast());
+        pages.clear();
+        standby.getLoop().runTask(standby.getNode()::warmUpWitness);
+        cluster.runFor(100);
+
+        assertThat(pages).noneMatch(page -> page.envelope().getChunkPage().getAfterPosition() == 0);
+        awaitPromotionAfter(() -> {});
+        assertLedgerRecovered(keys);
+    }
+
+    @SeededTest
     void readsTheUncommittedTailOfAFarWitnessBeforeTheSeal(long seed) {
         start(seed);
         List<String> keys = new ArrayList<>(writeGap());
