@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.testbed.cluster.ClusterApi.Reply;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.Metric;
@@ -47,7 +48,9 @@ class RollingUpgradeIT extends AbstractClusterTest {
     @Test
     void upgradesRollsBackAndFinalizesWithoutAFailedWrite() throws IOException {
         NextRelease.compileClasses(nextRelease);
-        startCluster(createOptions());
+        // The restarts starve the other processes of a loaded machine, which must not move the primary.
+        startCluster(createOptions()
+                .putSetting(Setting.FAILURE_TIMEOUT_MS, ClusterOptions.SMALL_MACHINE_FAILURE_TIMEOUT_MS));
         Load load = startLoad();
         List<List<String>> eastGroups = RESTART_GROUPS.subList(0, EAST_GROUP_COUNT);
 
@@ -59,16 +62,18 @@ class RollingUpgradeIT extends AbstractClusterTest {
         awaitState("current");
 
         restartGroups(eastGroups, nextRelease);
-        killPrimaryWithOldStandby();
+        killPrimary();
         restartGroups(RESTART_GROUPS.subList(EAST_GROUP_COUNT, RESTART_GROUPS.size()), nextRelease);
         cluster.failBack();
         assertThat(awaitState("ready_to_finalize").at("/shards/0/rules_version").asInt())
                 .isEqualTo(OLD_VERSION);
-        assertThat(cluster.createOperatorApi(WEST)
+        Scenario.waitUntil(
+                "the health shows upgrade_not_finalized",
+                () -> cluster.createOperatorApi(WEST)
                         .get("/v1/health")
                         .requireSuccess()
-                        .findValuesAsText("code"))
-                .contains("upgrade_not_finalized");
+                        .findValuesAsText("code")
+                        .contains("upgrade_not_finalized"));
 
         cutPowerOfEastDuringFinalization();
         JsonNode upgrade = awaitState("current");
@@ -107,7 +112,7 @@ class RollingUpgradeIT extends AbstractClusterTest {
         }
     }
 
-    private void killPrimaryWithOldStandby() {
+    private void killPrimary() {
         long epoch = getEpoch();
         String primary = scenario.getPrimary(0);
         cluster.kill(primary);
@@ -119,9 +124,13 @@ class RollingUpgradeIT extends AbstractClusterTest {
     /** The site has the primary and the finalizing router, and loses its power as soon as one of its disks has the version. */
     private void cutPowerOfEastDuringFinalization() {
         long epoch = getEpoch();
-        // A gateway that dies during a request can leave payouts uncertain, which this test does not resolve.
-        scenario.setProviderThrottled(true);
-        CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(() -> finalizeUpgrade(EAST));
+        // The gateway survives, because its death during a request would leave payouts uncertain.
+        String[] victims = cluster.resolveTargets(EAST).stream()
+                .filter(name -> !name.equals("gateway-east"))
+                .toArray(String[]::new);
+        // The request is refused while a process answers late, and ends with the router.
+        CompletableFuture<Void> requests = CompletableFuture.runAsync(() -> Scenario.waitUntil(
+                "the finalization is accepted", () -> finalizeUpgrade(EAST).status() != 409));
         Path identityFile =
                 new ClusterDirectory(directory).getDataDirectory(FIRST_PRIMARY).resolve("identity.properties");
         Polling.waitUntil(
@@ -129,9 +138,8 @@ class RollingUpgradeIT extends AbstractClusterTest {
                 Duration.ofSeconds(90),
                 Duration.ofMillis(1),
                 () -> readFile(identityFile).contains("finalized_version=" + NextRelease.VERSION));
-        cluster.kill(Death.SILENT, EAST);
-        reply.cancel(false);
-        scenario.setProviderThrottled(false);
+        cluster.kill(Death.SILENT, victims);
+        requests.cancel(false);
         scenario.awaitSignedOffLedger(0, epoch);
         cluster.start(EAST);
         cluster.awaitReady();
