@@ -93,8 +93,9 @@ One shard then ran on 4 cores of a shared machine with a load average of 100 to 
 | The same while the release was still moving payouts | 17.4, 21.9 and 8.3 s |
 
 So holding does not slow a failover at this size. Millions of held payouts are not measured. **The urgent runs missed their 2 s.** The processes lacked CPU time: heartbeats took up to 2.3 s, and the primary role moved several times.
-A repetition with 100,000 payouts, at a load average above 330, gave 39.6 s during the release and 0.9 to 8.6 s after it. Neither separates the machine from the design, so this needs a quiet machine.
-The release is not paced. It moves every due payout at once, also when the bank takes far fewer, so it is the first suspect.
+A repetition with 100,000 payouts, at a load average above 330, gave 39.6 s during the release and 0.9 to 8.6 s after it. I blamed the machine, and the release, which is not paced.
+But the simulation, where CPU time is free, showed a delay of over 30 s too. The urgent run entered a batch within 1.8 s. That batch returned to the outbox, and the run was then not sent among the next thousands of payouts.
+So it is a bug in the order of returned payouts, and a known issue. Whether it also caused the real delays is not shown, although the bank's rate limit had just been lowered there.
 
 ## Used keys
 

@@ -1,16 +1,22 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small run behind a backlog of 20 s, at a bank that takes 200 payouts a second. */
-class FairOutboxTest extends PayFileScenario {
+class FairOutboxTest extends HoldScenario {
     private static final int BACKLOG_SIZE = 4_000;
     private static final long URGENT_TIMEOUT_MS = 2_000;
 
@@ -82,5 +88,41 @@ class FairOutboxTest extends PayFileScenario {
         }
 
         assertThat(oldKeys).allMatch(key -> bank.findReceipt(key) != null);
+    }
+
+    /** Releases many small runs at once. The step of the clocks makes the first batches return to the outbox. */
+    private void startRelease() {
+        PaySchedule schedule = createSchedule(DAY_MS);
+        for (List<Wage> page : Lists.partition(createWages("held-", BACKLOG_SIZE), 1_000)) {
+            List<PayoutSubmission> rows = Lists.partition(page, 4).stream()
+                    .flatMap(wages -> createRows("run-" + wages.getFirst().accountId(), schedule, wages).stream())
+                    .toList();
+            assertThat(this.<List<Result<WrittenPayout>>>awaitResult(
+                            onResults -> createSession().submitFileRows(rows, false, onResults)))
+                    .allMatch(Result.Success.class::isInstance);
+        }
+        cluster.findMachines(Machine::isRunning)
+                .forEach(machine -> machine.getLoop().stepWallClock(DAY_MS));
+        runUntil(
+                "the release begins",
+                () -> cluster.getPrimary(0).getNode().getState().getHeader().getPendingCount() > 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A payout that returns from a batch queues behind the released runs",
+            withExceptions = AssertionError.class)
+    void sendsASmallRunWhoseBatchReturnsBeforeTheReleasedRuns() {
+        List<String> keys = new ArrayList<>();
+        runSetUp(() -> {
+            startSlowBank();
+            startRelease();
+            keys.addAll(submitRun("urgent", 3));
+            runUntil(
+                    "the bank has a quarter of the backlog",
+                    () -> bank.getReceipts().size() >= BACKLOG_SIZE / 4);
+        });
+
+        assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
     }
 }
