@@ -110,9 +110,9 @@ No change was timed by itself on the 40 shards, and the application of records a
 | Change | Evidence |
 |---|---|
 | A witness's young generation has 256 MiB, which stay resident. | Its pauses during the copies fell from 3.1 to 3.5 s to 0.5 to 0.7 s. |
-| A copy that its source limits tries a second witness (`CopyBalancer`). Every other shard of a group does so early. | In run 3 the west witness lost 47% of its time to the hypervisor. Four copies moved to central, and ended at 4.2 to 8.5 s. The one that stayed in west ended at 11.6 s. |
+| A copy that its source limits tries a second witness (`CopyBalancer`). Every other shard of a group does so early. | In run 3 the west witness lost 47% of its time to the hypervisor. Four copies moved to central, and ended at 4.2 to 8.5 s. The one that returned to west ended at 11.6 s. |
 | A trial is measured only after its first 500 ms. | In run 3, two copies judged the far witness by its slow start, and returned to one that was less than half as fast. That crash took 10.0 s. |
-| The standby's role moves only to a peer that leads by a tenth of the lag. | With all of west stalled, a lead of a few records had moved the role in about half of the shards. One machine then recovered four shards. In run 4 each recovered two. |
+| The standby's role moves only to a peer that leads by a tenth of the lag. | With all of west stalled, a lead of a few records had moved the role in 16 of 39 shards. One machine then recovered four shards. In run 4 each recovered two. |
 | An overloaded queue of listings serves the newest first. | A unit test. Run 4 did not overload it. |
 | The generators divide the ledgers' entries, and look receipts up in parallel. They use G1, because ZGC spent 35% of their loops on committing memory. | The check of 30 million payouts took under 3 minutes. |
 
