@@ -17,6 +17,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankCapabilities.ReceiptList;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
@@ -45,10 +46,13 @@ class LaterSettlementTest extends ForcedScenario {
         return ShardBackup.create(cluster.getNodes(0).getLast());
     }
 
-    private void restoreBackup(ShardBackup backup) {
+    private void startRestore(ShardBackup backup) {
         ShardBackup.restoreCluster(cluster, List.of(backup));
         awaitPromotionAfter(cluster::healAll);
         runUntil("a restore epoch starts", () -> getNewestLedger().isForced());
+    }
+
+    private void finishRestore() {
         cluster.runFor(3_000);
         confirmAndSignOff();
     }
@@ -81,9 +85,11 @@ class LaterSettlementTest extends ForcedScenario {
                 ReceiptList.CHANGING,
                 new ClusterConfig().setDeclineProbability(1).set(Setting.RETURN_PERIOD_MS, 0));
         String key = submitPayout(createRequest());
+        // Each read of the log repeats its last entry, which would show the result too.
+        submitPayout(createRequest());
         cluster.runFor(OBSERVATION_MS);
         awaitPromotionAfter(firstPrimary::crash);
-
+        cluster.runFor(TIMEOUT_MS);
         bank.settlePayout(key);
 
         StoredPayout declined = awaitState(key, PayoutState.DECLINED);
@@ -124,14 +130,12 @@ class LaterSettlementTest extends ForcedScenario {
         String settledKey = submitPayout(createRequest());
         List.of(earlierKey, settledKey).forEach(bank::settlePayout);
 
-        restoreBackup(backup);
-
-        assertThat(cluster.getPrimary(0)
-                        .getNode()
-                        .getState()
-                        .getPayout(settledKey)
-                        .getState())
-                .isEqualTo(PayoutState.PAID);
+        startRestore(backup);
+        ShardState state = cluster.getPrimary(0).getNode().getState();
+        runUntil("the settled payout is rebuilt", () -> state.findPayoutView(settledKey) != null);
+        runUntil("the ledger is reconciled", () -> state.getLedgers().areAllReconciled());
+        assertThat(state.getPayout(settledKey).getState()).isEqualTo(PayoutState.PAID);
+        finishRestore();
         assertThat(readPayout(earlierKey).getState()).isEqualTo(PayoutState.PAID);
         assertThat(readPayout(write(createSession(), open)).getState()).isEqualTo(PayoutState.SUBMITTED);
         bank.settlePayout(open.getIdempotencyKey());
@@ -146,7 +150,8 @@ class LaterSettlementTest extends ForcedScenario {
         PayoutRequest lost = createRequest();
         String key = submitPayout(lost);
 
-        restoreBackup(backup);
+        startRestore(backup);
+        finishRestore();
 
         Destination destination = lost.getDestination();
         PayoutRequest other = MaskedNumbers.replaceNumbers(
