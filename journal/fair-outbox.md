@@ -17,6 +17,7 @@ A turn is 100 payouts, first among employers and then among their runs. When the
 That index still gets its share of each batch, oldest first. A run that is overtaken for 32 batches joins it, because a new run first is otherwise last in, first out.
 
 Payouts that become sendable after their commit, as by a release, take turns in a second queue. So a burst of released runs cannot overtake an urgent one.
+At first a payout whose batch had returned went into that queue too, and an urgent run then waited over 30 s in the simulation. Only payouts that had a hold go there now.
 
 ## After a failover
 

@@ -1,6 +1,5 @@
 package dev.payoutdb.simulation.scenarios;
 
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -10,10 +9,8 @@ import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small run behind a backlog of 20 s, at a bank that takes 200 payouts a second. */
 class FairOutboxTest extends HoldScenario {
@@ -109,20 +106,15 @@ class FairOutboxTest extends HoldScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A payout that returns from a batch queues behind the released runs",
-            withExceptions = AssertionError.class)
     void sendsASmallRunWhoseBatchReturnsBeforeTheReleasedRuns() {
-        List<String> keys = new ArrayList<>();
-        runSetUp(() -> {
-            startSlowBank();
-            startRelease();
-            keys.addAll(submitRun("urgent", 3));
-            runUntil(
-                    "the bank has a quarter of the backlog",
-                    () -> bank.getReceipts().size() >= BACKLOG_SIZE / 4);
-        });
+        startSlowBank();
+        startRelease();
 
+        List<String> keys = submitRun("urgent", 3);
+
+        runUntil(
+                "the bank has a quarter of the backlog",
+                () -> bank.getReceipts().size() >= BACKLOG_SIZE / 4);
         assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
     }
 }

@@ -99,7 +99,8 @@ final class SendQueue implements RowListener {
         }
         addToBacklog(entry.position());
         if (!evidence.getPayRunId().isEmpty()) {
-            overtaking.addPayout(entry, evidence.getPayRunId());
+            // A run that was never held must not queue among the released ones when its batch returns.
+            (evidence.hasHold() ? overtaking : fresh).addPayout(entry, evidence.getPayRunId());
         }
     }
 
