@@ -103,7 +103,7 @@ public enum Setting {
     /** A gateway keeps the receipts of the batches within this many log positions of a shard's newest batch. */
     RECEIPT_RETENTION_POSITIONS(5_000_000, 0, Integer.MAX_VALUE),
     /** The most payouts that one gateway has at the provider without an answer. A provider's failure can leave them uncertain. */
-    MAX_IN_FLIGHT_PAYOUTS(32_000, 1, 1_000_000),
+    MAX_IN_FLIGHT_PAYOUTS(48_000, 1, 1_000_000),
     /** How long after a refusal of a written request its keys are first looked up. A resend also waits for the lag bound. */
     REFUSAL_LOOKUP_DELAY_MS(1_000, 0, 3_600_000),
     /**

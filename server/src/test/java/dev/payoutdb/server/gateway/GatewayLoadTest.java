@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.FakeBank.Behavior;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GatewayLoadTest {
     private static final int STEP_MS = 10;
 
+    private Map<Setting, Long> settings = Map.of();
     private GatewayFixture fixture;
     private List<ModelPrimary> primaries;
 
@@ -85,6 +87,7 @@ class GatewayLoadTest {
     })
     void asksForAnotherGatewayWhileItsPayoutsInFlightLimitAResponsiveBank(
             int requestSize, int requestRate, int latencyMs, boolean expected) {
+        settings = Map.of(Setting.MAX_IN_FLIGHT_PAYOUTS, 32_000L);
         createCluster(40, action -> fixture.loop.schedule(12, action));
         fixture.bank.limits = new BankProvider.Limits(requestSize, requestRate);
         fixture.bank.latencyMs = latencyMs;
@@ -264,7 +267,7 @@ class GatewayLoadTest {
     }
 
     private void createCluster(int shardCount, Consumer<Runnable> transmit) {
-        fixture = new GatewayFixture(shardCount, Map.of());
+        fixture = new GatewayFixture(shardCount, settings);
         primaries = IntStream.range(0, shardCount)
                 .mapToObj(shard -> new ModelPrimary(fixture, shard, transmit))
                 .toList();
