@@ -26,6 +26,7 @@ So the 200 ms from the sign-off to the first receipt are 122 ms of distance, and
 | The copy starts at the first witness's report of an exit, and the candidacy takes over the running read. | The request left 6 to 38 ms before the candidacy in four of five runs, and before that 4 ms after it. |
 | The standby reads one page from the nearest witness each minute, so that the witness has linked that code. | Request to first page: 24 to 36 ms in four runs and 104 in one, against 39 and 63. Those runs made the read after the standby's warm-up, and it now comes at its start. |
 | A gateway sends its first pull ahead of its fence report. | Not timed. See below. |
+| Only the first 200 held writes share the commit of the sign-off. The others are handled during its round trip. | Not timed. With a gap of 500,000, all of them had delayed that commit by 108 ms. A request is not split, so it gains nothing after a silent death, when a router sends its backlog as one. |
 | An inconclusive probe for an exit is repeated twice. An exiting process can still accept the first dial. | A failure timeout, in the rare crash that hits the race |
 
 **The first batch after a silent death went to the wrong gateway.** The gap is applied by then, so the recovery ends with the fence report of the third site's gateway. That gateway pulled only at its next tick. So the batch went to

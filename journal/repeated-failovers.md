@@ -22,4 +22,4 @@ So a stuck disk costs only the seal's round trips more, which no longer overlap 
 The default rate of 200,000 positions a second is about what those machines reached. By that estimate, the three cases would have waited 1 to 4 s longer, and their primaries were back within 0.7 s.
 A follower with a small gap still replaces such a primary, which is then cheap.
 
-`LaggingSuccessorTest` has the three cases. The run with 40 shards was not repeated for this change alone.
+`LaggingSuccessorTest` has the three cases. The next run with 40 shards had no repeated failover, but it had other changes too, and recovered in half the time.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -11,6 +12,8 @@ import dev.payoutdb.core.proto.RecoveryTimeline;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
+import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
@@ -18,10 +21,36 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Operator;
 import dev.payoutdb.simulation.workload.RandomWorkload;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Every acknowledged payout is in exactly one place after a failover, and has its body if any copy survives. */
 class GapLedgerTest extends EvidenceOnlyScenario {
+    @SeededTest
+    void commitsTheSignOffAheadOfMostHeldWritesAndAcknowledgesThemAll(long seed) {
+        start(seed);
+        PacketFilter heldAppends = network.holdPackets(matchFrom(standby, MessageCase.WITNESS_APPEND));
+        firstPrimary.crash();
+        awaitMatch(heldAppends);
+        List<List<Result<WrittenPayout>>> results = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            results.add(sendWrite(clients.createSession(Site.EAST), createRequest()));
+            cluster.runFor(1);
+        }
+        List<Packet> signOffs = recordPackets(matchNewAppends(LogRecord.KindCase.LEDGER_UPDATE));
+        cluster.runFor(100);
+        heldAppends.remove();
+
+        runUntil("all writes are answered", () -> results.stream().noneMatch(List::isEmpty));
+
+        assertThat(results).allMatch(result -> result.getFirst() instanceof Result.Success);
+        assertThat(signOffs.getFirst().envelope().getWitnessAppend().getChunksList().stream()
+                        .mapToInt(LogChunk::getRecordCount)
+                        .sum())
+                .as("the records of the first commit, where 500 payouts and their claims are held")
+                .isLessThan(500);
+    }
+
     @SeededTest
     void givesTheFirstBatchAfterASilentDeathToTheThirdSite(long seed) {
         start(seed);

@@ -45,7 +45,7 @@ public final class Recovery {
         CROSS_CHECKING,
         /** Asks the provider about the payouts that are still uncertain or unresolved. */
         QUERYING_PROVIDER,
-        /** One commit holds the result and the automatic sign-off. If no phase had to wait, also the held writes and a batch. */
+        /** One commit holds the result and the automatic sign-off. If no phase had to wait, also the first held writes and a batch. */
         COMMITTING_RESULT,
         FINISHED
     }

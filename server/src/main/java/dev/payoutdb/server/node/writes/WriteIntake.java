@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.writes;
 
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.WriteStatus;
+import dev.payoutdb.core.runtime.CoalescingTimer;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.LinkedHashMap;
@@ -17,10 +18,14 @@ import java.util.function.BooleanSupplier;
 public final class WriteIntake {
     private static final int MAX_HELD_BYTES = 16 << 20;
 
+    /** The first commit of an epoch waits for this many held writes. The others are handled during its round trip. */
+    private static final int RELEASED_WRITES_PER_TURN = 200;
+
     /** A resent request replaces its earlier copy. */
     private record RequestId(String sender, long requestId) {}
 
     private final ShardContext context;
+    private final CoalescingTimer releaseTimer;
     private final BooleanSupplier isCandidate;
     private final BiConsumer<String, Envelope> handler;
     private final DelegatedClaims delegatedClaims;
@@ -33,6 +38,7 @@ public final class WriteIntake {
         this.context = context;
         this.isCandidate = isCandidate;
         this.handler = handler;
+        releaseTimer = new CoalescingTimer(nodeScope::schedule);
         delegatedClaims = new DelegatedClaims(context, nodeScope, this::holdOrHandle);
     }
 
@@ -41,7 +47,7 @@ public final class WriteIntake {
     }
 
     private void holdOrHandle(String sender, Envelope request) {
-        if (!isCandidate.getAsBoolean()) {
+        if (!isCandidate.getAsBoolean() && heldRequests.isEmpty()) {
             handler.accept(sender, request);
         } else if (heldBytes >= MAX_HELD_BYTES) {
             WriteHandler.refuse(context, sender, request, WriteStatus.OVERLOADED);
@@ -53,9 +59,16 @@ public final class WriteIntake {
 
     /** Passes the held requests to the new role, unless that is a candidacy too. */
     public void onRoleChanged() {
+        int writeCount = 0;
         while (!heldRequests.isEmpty() && !isCandidate.getAsBoolean()) {
+            if (writeCount >= RELEASED_WRITES_PER_TURN) {
+                releaseTimer.schedule(0, this::onRoleChanged);
+                return;
+            }
             Map.Entry<RequestId, Envelope> held = heldRequests.pollFirstEntry();
             heldBytes -= held.getValue().getSerializedSize();
+            writeCount += held.getValue().getClaimRequest().getClaimsCount()
+                    + held.getValue().getWriteRequest().getWritesCount();
             handler.accept(held.getKey().sender(), held.getValue());
         }
     }
