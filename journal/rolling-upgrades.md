@@ -82,4 +82,6 @@ None of 53,064 payouts failed, the history checks passed, and all six promotions
 The target is 1 s, and one router's restart missed it. The writes wait in the first second in which a new router takes all the traffic, and not during the stop. Eight further restarts of the
 busy router gave 590 to 2,097 ms. The first guess was that the router listens before its warm-up has ended, but a `router_warm_up_wait_ms` of 60 s changed nothing, because no warm-up had run.
 An earlier run of the test's own cluster, without class archives, held a write for 2.9 s at a primary's restart. Its successor took 625 ms to apply two records.
-The [rolling restart on an idle machine](../docs/performance.md) held writes for at most 333 ms, with one build. A run of two builds on an idle machine is still missing.
+
+A last run gave the routers C2 and their warm-up, as a deployment does, at a load average of 40 to 80. Five restarts of routers between the two builds held writes for 160 to 285 ms, and four of primaries for 165 to 459 ms.
+Before its first restart, the generator itself fell 3 s behind its schedule. The run changed two conditions at once, so it does not show which of them mattered.
