@@ -54,7 +54,7 @@ They did not slow the steady state: on a busy machine, the standby's loop took 4
 Six shards with gaps of 50,000 shared three witnesses, and lost east silently. With the simulated failovers, the last shard signed off after 1,451 ms and paid after 1,965 ms, in one run. No write failed.
 The catch-up had applied the gaps within the failure timeout, so nothing serialized at this size. A new payout needs a claim's commit, its own and a batch's, because the surviving router is in the primaries' site and delegates no claim.
 
-1,381 reads failed. The run did not keep their errors. A run with one shard had 1,180 without a reply, which is about what its generator sent to the lost router. No server can answer those, so `bench failover --region` now sends such a read once more, as the SDK does.
+1,381 reads failed. The run did not keep their errors. A run with one shard had 1,180 without a reply, which is about what its generator sent to the lost router. No server can answer those, so `bench failover --region` now sends such a read once more, as the SDK does. A run with one shard then had no failed request.
 [Larger losses](repeated-failovers.md) are bound by CPU time and by the witness.
 
 ## What stands in the way

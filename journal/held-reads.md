@@ -70,7 +70,7 @@ The benchmarks' generator gave up on a read after 5 s, and now does after 15 s, 
 
 **What failed.** The first version held every read for 10 s, also without any candidate. An existing test caught that. Then a real recovery of 8 s, on one shared core, still refused 3,079 reads. The held reads had overloaded the new primary for a
 second, and the routers' throttle needed 3.5 s more to open, because its limit grew by only an eighth in each 250 ms. After a second without a refusal, the limit now doubles in each 250 ms. With half a second, an overloaded primary got 5% more reads
-than its test allows. That real run was not repeated, and neither was the gap of a million.
+than its test allows. A similar run then signed off after 8.1 s too, and refused 50 reads as `overloaded`, with the slowest at 11.2 s. So a recovery that ends near `write_timeout_ms` still fails a few. The gap of a million was not repeated for this entry.
 
 ## Three shards
 
