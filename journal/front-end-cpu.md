@@ -81,3 +81,5 @@ The alternative was a second gateway at 32,000, which exposes 64,000.
 - **Cache misses.** One costs 0.35 to 0.8 µs here, and a looked-up row still has five.
 
 An overload run with 60,000 offered payouts a second did not end within its limit of 110 s, so it has no verdict.
+Two further runs offered 20,000 a second for 15 s to a cold cluster that shared 5 vCPUs with its generator, on a machine with a load average of 78 to 154. No follower was promoted, every payout was acknowledged in the end, and both passed the history check.
+But only 350 and 30 payouts a second were acknowledged during the overload, while the clients retried. Whether the starved generator or the routers' shedding caused that was not found.
