@@ -29,6 +29,19 @@ One run each. The page cache was emptied before the start, and whenever the shar
 
 At 80 million, on five cores of a machine with a load average of 215, a load and a failover with a gap of 50,000 passed the history check, and a gap of 500,000 was recovered in 9.2 s. Those times say nothing. An empty node copied 105 MiB a second there,
 under load, for 2.8 GB. At that rate 150 million payouts would take 7.4 minutes.
+A new shard was as slow on that machine, and its nodes took 331 µs a payout, against 329.
+
+A second session on the separate machine reached only 13 million payouts, because its host was busy. The new shard's figures are from the first session and an earlier commit, so the ratios are rough. Both passed the history check.
+
+| Measure, with 8,000 payouts and 2,000 reads a second | 750,000 | 13 million, cold |
+|---|---|---|
+| The five nodes' CPU time, µs a payout | 199 | 250 |
+| Read p99 of that load; of random old keys | 49.7; 16.1 ms | 55.0; 28.5 ms |
+| Death to paying again, with a gap of 50,000, under a lighter load | 717 ms | 673 ms |
+| A node's anonymous memory | 558 MiB | 701 MiB |
+| An empty node, under the default load | | 18 s for 4.7 GB, which extrapolates to 3 minutes for 150 million |
+
+The old keys' p99 is 1.6 to 1.8 times a new shard's, and the limit is 1.5. Such a read takes two rows, each with three reads of the disk: a bucket, a directory page and a leaf. **No failover was timed with 100 million payouts.**
 
 ## What still grows
 

@@ -44,6 +44,9 @@ One shard at 12,000 rows a second, with windows of 30 s, and one run each. The m
 | With the claims in row files, and with other work on applying and sending | Pay runs, with a profiler on two nodes | 273 | 422 |
 | The same | Batches without a run | 167 | 291 |
 
+**The gain of the change for overload is not measured.** Two later runs were stopped after 100 s, before their reports, on a host that withheld about a quarter of the CPU time. At 12,000 rows a second on 12 cores, pay runs still had a backlog 18 s after
+the load, and batches had none. At 30,000 rows a second for 30 s, the last request ended 42 s after the load. So nothing shows yet that 12,000 rows a second leave room to spare.
+
 ## What stands in the way
 
 One profile of the primary and a follower at 12,000 rows a second, before the change for overload, in µs a payout:
