@@ -95,7 +95,7 @@ One shard then ran on 4 cores of a shared machine with a load average of 100 to 
 So holding does not slow a failover at this size. Millions of held payouts are not measured. **The urgent runs missed their 2 s.** The processes lacked CPU time: heartbeats took up to 2.3 s, and the primary role moved several times.
 A repetition with 100,000 payouts, at a load average above 330, gave 39.6 s during the release and 0.9 to 8.6 s after it. I blamed the machine, and the release, which is not paced.
 But the simulation, where CPU time is free, showed a delay of over 30 s too. The urgent run entered a batch within 1.8 s. That batch returned to the outbox, and the run was then not sent among the next thousands of payouts.
-So it is a bug in the order of returned payouts, and a known issue. Whether it also caused the real delays is not shown, although the bank's rate limit had just been lowered there.
+So it was a bug in the order of returned payouts, [since fixed](fair-outbox.md#options). Whether it also caused the real delays is not shown, although the bank's rate limit had just been lowered there.
 
 ## Used keys
 
