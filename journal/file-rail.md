@@ -48,6 +48,17 @@ Whichever is there afterwards decides, and a lost reply leaves nothing uncertain
 `RailSimulationTest` runs three gateways, with a crash, a pause, a failure, a lost reply or a late effect at any operation. We wrote it after the adapter, not before, and it found no fault. The example tests found one:
 the CSV library accepted a row with too few fields, so a rejection that was cut before its `batch` column concerned the whole file. Its totals would have had to match too.
 
+### What a tester found
+
+A model that tested the adapter on real processes paid wages twice through `reissue`. No entry was delivered twice. Each time, a payout was declined although the bank could still pay it.
+
+| Find | Our mistake | Now |
+|---|---|---|
+| A rename failed for hours, and the alarm for a missing acknowledgement named the file. The operator rejected it, as the manual says, and the repaired gateway then sent it. | That alarm counted from the staging. | It counts from the release. Reports are imported before a delayed release, and a line about a file that is still staged is ignored for good. |
+| An overdue payout can be resolved while it is still queued. | We had taken "the bank does not have it" for final. | The archive declines a replacement until its original has a result there. |
+| A settlement after a rejection only made its report unusable. | An alarm does not stop `reissue`. | It is a conflict. |
+| The ISO codes for duplicates declined, and so did a row that was cut inside its code. | We listed the dangerous codes. | Only known codes decline, and the last row needs its line break. |
+
 ## Lookups
 
 | Option | Result |

@@ -33,7 +33,9 @@ record AcknowledgementLine(
         String settlementDate) {
     private static final List<String> REQUIRED_COLUMNS = List.of("file", "status", "entry_count", "credit_total");
     private static final List<String> OPTIONAL_COLUMNS = List.of("batch", "reference", "code", "settlement_date");
-    private static final Pattern DUPLICATE_CODE = Pattern.compile("(?i)R24|.*(dup|already).*");
+
+    /** No code, or one of NACHA's return reasons. R24 is a duplicate, whose first copy may be paid, and R60 and above concern returns. */
+    private static final Pattern FINAL_CODE = Pattern.compile("((?!R24)R[0-5][0-9])?");
 
     /** A report's lines are applied in this order. */
     enum Status {
@@ -44,7 +46,9 @@ record AcknowledgementLine(
         DUPLICATE
     }
 
-    static List<AcknowledgementLine> parseReport(byte[] content) throws IOException, ReportException {
+    /** {@code rejectionCodes} are the bank's own codes that certainly mean a final rejection. */
+    static List<AcknowledgementLine> parseReport(byte[] content, List<String> rejectionCodes)
+            throws IOException, ReportException {
         List<AcknowledgementLine> lines = new ArrayList<>();
         long lineNumber = 1;
         try (CsvReader<NamedCsvRecord> rows = CsvReader.builder()
@@ -59,7 +63,7 @@ record AcknowledgementLine(
                         "the row has %s fields, and the header %s",
                         row.getFieldCount(),
                         row.getHeader().size());
-                lines.add(parseRow(row));
+                lines.add(parseRow(row, rejectionCodes));
             }
         } catch (CsvParseException | IllegalArgumentException e) {
             throw new ReportException(
@@ -67,6 +71,9 @@ record AcknowledgementLine(
         }
         if (lines.isEmpty()) {
             throw new ReportException(1, "the report has no row below its header");
+        }
+        if (content[content.length - 1] != '\n' && content[content.length - 1] != '\r') {
+            throw new ReportException(lineNumber, "the last row has no line break, so it may be cut");
         }
         return lines;
     }
@@ -82,18 +89,21 @@ record AcknowledgementLine(
                 OPTIONAL_COLUMNS);
     }
 
-    private static AcknowledgementLine parseRow(NamedCsvRecord row) {
+    private static AcknowledgementLine parseRow(NamedCsvRecord row, List<String> rejectionCodes) {
         Status status = Status.valueOf(Ascii.toUpperCase(getField(
                 row,
                 "status",
                 "(?i)rejected|accepted|settled|pended|duplicate",
                 "accepted, pended, rejected, settled or duplicate")));
         String code = getField(row, "code", ".{0,100}", "at most 100 characters");
+        checkArgument(
+                status != Status.REJECTED || FINAL_CODE.matcher(code).matches() || rejectionCodes.contains(code),
+                "the code '%s' may not mean a final rejection. If it does, and never a duplicate, add it to options.rejection_codes",
+                code);
         return new AcknowledgementLine(
                 row.getStartingLineNumber(),
                 getField(row, "file", ".{1,255}", "a file's name"),
-                // The bank may have paid the copy that it received first.
-                status == Status.REJECTED && DUPLICATE_CODE.matcher(code).matches() ? Status.DUPLICATE : status,
+                status,
                 Long.parseLong(getField(row, "entry_count", "[0-9]{1,9}", "a number")),
                 new BigDecimal(getField(row, "credit_total", "[0-9]{1,12}(\\.[0-9]{1,2})?", "dollars such as 1234.50"))
                         .movePointRight(2)

@@ -18,17 +18,24 @@ final class AcknowledgementReport implements ParsedReport {
 
     private final Rail rail;
     private final Map<RailFile, List<AcknowledgementLine>> linesByFile = new LinkedHashMap<>();
+    private String warning = "";
 
-    AcknowledgementReport(byte[] content, Rail rail) throws IOException, ReportException {
+    AcknowledgementReport(List<AcknowledgementLine> lines, Rail rail) throws IOException, ReportException {
         this.rail = rail;
         Map<String, RailFile> filesByName = new HashMap<>();
-        for (AcknowledgementLine line : AcknowledgementLine.parseReport(content)) {
+        for (AcknowledgementLine line : lines) {
             if (!filesByName.containsKey(line.fileName())) {
                 filesByName.put(line.fileName(), findFile(line));
             }
             linesByFile
                     .computeIfAbsent(filesByName.get(line.fileName()), _ -> new ArrayList<>())
                     .add(line);
+        }
+        RailFile openFile = rail.log().getIndex().getState().getOpenFile();
+        if (linesByFile.containsKey(openFile) && rail.bank().hasStagedFile(openFile.getName())) {
+            linesByFile.remove(openFile);
+            warning = "its lines about %s are ignored, because that file had not been sent yet, and still will be"
+                    .formatted(openFile.getName());
         }
         // Each file is read again for its receipts, so that only one is in memory.
         for (Map.Entry<RailFile, List<AcknowledgementLine>> entry : linesByFile.entrySet()) {
@@ -47,7 +54,7 @@ final class AcknowledgementReport implements ParsedReport {
 
     @Override
     public RailReport.Builder createReceipts(ReceiptSink sink) throws IOException {
-        RailReport.Builder report = RailReport.newBuilder();
+        RailReport.Builder report = RailReport.newBuilder().setWarning(warning);
         for (Map.Entry<RailFile, List<AcknowledgementLine>> entry : linesByFile.entrySet()) {
             rail.lease().renewIfDue();
             try {

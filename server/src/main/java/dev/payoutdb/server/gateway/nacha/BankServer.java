@@ -22,6 +22,8 @@ interface BankServer extends AutoCloseable {
      */
     boolean releaseFile(String name) throws IOException;
 
+    boolean hasStagedFile(String name) throws IOException;
+
     void deleteStagedFile(String name) throws IOException;
 
     List<Report> listReports() throws IOException;

@@ -27,6 +27,9 @@ final class FileAcknowledgement {
     private final @Nullable AcknowledgementLine[] results;
     private final BitSet rejectedOffsets;
 
+    /** The rejected entries that a line shows as paid, or as still open. */
+    private final BitSet contradictedOffsets = new BitSet();
+
     /** The offsets in the order of the file, and the index in it at which each batch ends. */
     private final int[] offsets;
 
@@ -90,9 +93,7 @@ final class FileAcknowledgement {
         int[] all = selectOffsets(line);
         int[] unrejected =
                 IntStream.of(all).filter(offset -> !rejectedOffsets.get(offset)).toArray();
-        // Only a settlement must leave the rejected entries out. A file may be accepted before one of its entries is
-        // rejected.
-        int[] selected = line.status() != Status.SETTLED && hasTotals(line, all) ? all : unrejected;
+        int[] selected = hasTotals(line, all) ? all : unrejected;
         if (!hasTotals(line, selected)) {
             throw new ReportException(
                     line.lineNumber(),
@@ -104,12 +105,16 @@ final class FileAcknowledgement {
                                     selected.length,
                                     BigDecimal.valueOf(sumAmounts(selected), 2)));
         }
+        // A file may be accepted although one of its entries is rejected.
+        if (line.status() == Status.SETTLED || (line.status() != Status.REJECTED && unrejected.length == 0)) {
+            IntStream.of(selected).filter(rejectedOffsets::get).forEach(contradictedOffsets::set);
+        }
         switch (line.status()) {
             case REJECTED -> {
                 IntStream.of(unrejected).forEach(offset -> results[offset] = line);
                 IntStream.of(unrejected).forEach(rejectedOffsets::set);
             }
-            case SETTLED -> IntStream.of(selected).forEach(offset -> results[offset] = line);
+            case SETTLED -> IntStream.of(unrejected).forEach(offset -> results[offset] = line);
             case ACCEPTED -> {}
             case PENDED -> problem = "the bank holds it, and may still accept it";
             case DUPLICATE -> problem = "the bank calls it a duplicate, and may have paid the first copy";
@@ -131,7 +136,7 @@ final class FileAcknowledgement {
 
     void createReceipts(ParsedReport.ReceiptSink sink) throws IOException {
         int firstOffset = IntStream.range(0, results.length)
-                .filter(offset -> results[offset] != null)
+                .filter(offset -> results[offset] != null || contradictedOffsets.get(offset))
                 .findFirst()
                 .orElse(results.length);
         log.visitEntries(file.getFirstOrdinal() + firstOffset, file.getEndOrdinal(), (ordinal, acceptance) -> {
@@ -146,6 +151,13 @@ final class FileAcknowledgement {
                                         result.build(),
                                         NachaFields.formatNumber(traceNumbers[offset], 15),
                                         line.settlementDate()));
+            }
+            if (contradictedOffsets.get(offset)) {
+                sink.addReceipt(BankProvider.createInvalidReceipt(
+                        acceptance.getIdempotencyKey(),
+                        acceptance.getReceiptId() + "-CONTRADICTED",
+                        false,
+                        "the bank has rejected it, and has also reported it as accepted or settled"));
             }
             return true;
         });

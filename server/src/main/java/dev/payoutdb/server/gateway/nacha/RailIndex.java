@@ -114,13 +114,15 @@ final class RailIndex {
                 // The bank may acknowledge the file before it is recorded as sent.
                 rows.put(
                         createKey(UNACKNOWLEDGED_FILES, file.getNumber()),
-                        UnacknowledgedFile.newBuilder()
-                                .setName(file.getName())
-                                .setSentAtMs(segment.getCreatedAtMs())
-                                .build()
-                                .toByteArray());
+                        describeUnacknowledged(file, Long.MAX_VALUE));
             }
-            case SENT_FILE -> next.clearOpenFile().clearIsOpenFileStaged();
+            case SENT_FILE -> {
+                next.clearOpenFile().clearIsOpenFileStaged();
+                byte[] key = createKey(UNACKNOWLEDGED_FILES, file.getNumber());
+                if (Arrays.equals(store.get(key), describeUnacknowledged(file, Long.MAX_VALUE))) {
+                    rows.put(key, describeUnacknowledged(file, segment.getCreatedAtMs()));
+                }
+            }
             case IMPORTED_REPORT -> {
                 RailReport report = segment.getImportedReport();
                 next.setImportedReportCount(state.getImportedReportCount() + 1);
@@ -142,6 +144,14 @@ final class RailIndex {
             }
             case OPENING, EVENT_NOT_SET -> {}
         }
+    }
+
+    private static byte[] describeUnacknowledged(RailFile file, long sentAtMs) {
+        return UnacknowledgedFile.newBuilder()
+                .setName(file.getName())
+                .setSentAtMs(sentAtMs)
+                .build()
+                .toByteArray();
     }
 
     /** Returns the segments that may have a receipt of {@code idempotencyKey}. */

@@ -15,7 +15,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +32,7 @@ import java.util.function.Function;
 final class RailLog {
     private static final long SETTLEMENT_TIMEOUT_MS = 120_000;
     private static final long RETRY_DELAY_MS = 250;
+    private static final String OPEN_ORIGINAL_CODE = "original_open";
 
     /** The segment of an append may be stored, now or later. After any other exception it is not. */
     static final class UnknownOutcomeException extends IOException {
@@ -154,13 +158,21 @@ final class RailLog {
      * no file can hold is declined. It was acknowledged before the cluster changed to this rail.
      */
     Optional<List<Receipt>> submitPayouts(List<PayoutRequest> payouts, BooleanSupplier mayWrite) throws IOException {
-        List<Receipt> receipts = payouts.stream()
-                .map(payout -> NachaLimits.findViolation(payout)
-                        .map(violation -> BankProvider.createReceipt(payout, "", true).toBuilder()
-                                .setCode("invalid " + violation.field())
-                                .build())
-                        .orElseGet(() -> BankProvider.createAcceptance(payout, "")))
-                .toList();
+        List<Receipt> receipts = new ArrayList<>(payouts.size());
+        Set<String> openKeys = findOpenOriginals(payouts);
+        for (PayoutRequest payout : payouts) {
+            String code = openKeys.contains(payout.getReplaces())
+                    ? OPEN_ORIGINAL_CODE
+                    : NachaLimits.findViolation(payout)
+                            .map(violation -> "invalid " + violation.field())
+                            .orElse("");
+            receipts.add(
+                    code.isEmpty()
+                            ? BankProvider.createAcceptance(payout, "")
+                            : BankProvider.createReceipt(payout, "", true).toBuilder()
+                                    .setCode(code)
+                                    .build());
+        }
         return appendSegment(state -> {
                     RailSegment.Builder segment = RailSegment.newBuilder();
                     long ordinal = state.getNextOrdinal();
@@ -178,6 +190,32 @@ final class RailLog {
                     return Optional.of(segment).filter(_ -> mayWrite.getAsBoolean());
                 })
                 .map(RailSegment::getReceiptsList);
+    }
+
+    /**
+     * Returns the keys that {@code payouts} replace although the bank may still pay them. An operator can resolve an overdue payout
+     * whose file is only late, and the bank cannot know of that file yet.
+     */
+    private Set<String> findOpenOriginals(List<PayoutRequest> payouts) throws IOException {
+        List<String> keys = payouts.stream()
+                .map(PayoutRequest::getReplaces)
+                .filter(key -> !key.isEmpty())
+                .toList();
+        Map<String, Receipt> lastReceipts = new HashMap<>();
+        if (!keys.isEmpty()) {
+            lookUpReceipts(keys).stream()
+                    .filter(receipt -> !receipt.hasChangeNotice())
+                    .forEach(receipt -> lastReceipts.put(receipt.getIdempotencyKey(), receipt));
+        }
+        Set<String> openKeys = new HashSet<>();
+        for (Receipt last : lastReceipts.values()) {
+            if (last.getSubmitted()
+                    || (last.getCode().equals(OPEN_ORIGINAL_CODE)
+                            && !findOpenOriginals(List.of(parsePayout(last))).isEmpty())) {
+                openKeys.add(last.getIdempotencyKey());
+            }
+        }
+        return openKeys;
     }
 
     /** Returns every receipt of {@code idempotencyKeys}, in the order of the log. */

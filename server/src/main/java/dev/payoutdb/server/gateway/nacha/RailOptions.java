@@ -42,6 +42,7 @@ final class RailOptions {
         TIME_ZONE("America/New_York"),
         REPORT_INTERVAL_MS("60000"),
         ACKNOWLEDGEMENT_TIMEOUT_MS("7200000"),
+        REJECTION_CODES(""),
         IGNORED_REPORTS("");
 
         private final @Nullable String defaultValue;

@@ -33,13 +33,15 @@ final class RailWorker {
             FileSender.Settings files,
             long reportIntervalMs,
             long acknowledgementTimeoutMs,
-            List<String> ignoredNames) {
+            List<String> ignoredNames,
+            List<String> rejectionCodes) {
         static Settings parseOptions(RailOptions options) {
             return new Settings(
                     FileSender.Settings.parseOptions(options),
                     options.getNumber(Name.REPORT_INTERVAL_MS, 100, MAX_DURATION_MS),
                     options.getNumber(Name.ACKNOWLEDGEMENT_TIMEOUT_MS, 1_000, MAX_DURATION_MS),
-                    options.getList(Name.IGNORED_REPORTS));
+                    options.getList(Name.IGNORED_REPORTS),
+                    options.getList(Name.REJECTION_CODES));
         }
     }
 
@@ -60,7 +62,7 @@ final class RailWorker {
         this.rail = rail;
         this.settings = settings;
         sender = new FileSender(rail, settings.files(), temporaryFile);
-        importer = new ReportImporter(rail, settings.ignoredNames());
+        importer = new ReportImporter(rail, settings.ignoredNames(), settings.rejectionCodes());
     }
 
     /** Does all work that is due. It throws only if the archive is unusable. */
@@ -89,6 +91,10 @@ final class RailWorker {
         }
         rail.bank().checkConnection();
         if (sendsFiles && rail.lease().acquire(sender::isFileDue)) {
+            // A report that is older than a delayed release must be seen as such.
+            if (rail.log().getIndex().getState().getIsOpenFileStaged() && !importer.importReports(() -> true)) {
+                return;
+            }
             sender.sendDueFiles();
         }
         // A file that has become due goes before the remaining reports.

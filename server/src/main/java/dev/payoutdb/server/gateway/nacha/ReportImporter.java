@@ -31,10 +31,12 @@ final class ReportImporter {
 
     private final Rail rail;
     private final List<String> ignoredNames;
+    private final List<String> rejectionCodes;
     private final Map<Report, Refusal> refusals = new HashMap<>();
     private List<String> problems = List.of();
 
-    ReportImporter(Rail rail, List<String> ignoredNames) {
+    ReportImporter(Rail rail, List<String> ignoredNames, List<String> rejectionCodes) {
+        this.rejectionCodes = rejectionCodes;
         this.rail = rail;
         this.ignoredNames = ignoredNames;
     }
@@ -101,7 +103,7 @@ final class ReportImporter {
         try {
             content = readReport(report);
             parsed = Ascii.toLowerCase(report.name()).endsWith(".csv")
-                    ? new AcknowledgementReport(content, rail)
+                    ? new AcknowledgementReport(AcknowledgementLine.parseReport(content, rejectionCodes), rail)
                     : new ReturnReport(content, rail.log());
         } catch (ReportException e) {
             if (refusals.put(

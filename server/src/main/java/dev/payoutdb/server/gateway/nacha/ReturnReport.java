@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 /** A NACHA file with returns and notifications of change. An entry is found by its bank reference, because trace numbers recur. */
 final class ReturnReport implements ParsedReport {
     private static final Set<String> RETURNED_CREDIT_CODES = Set.of("21", "31");
-    private static final String RETURN_TYPE = "99";
+    private static final Pattern TYPE_AND_CODE = Pattern.compile("(99R|98C)[0-9]{2}");
     private static final String CHANGE_TYPE = "98";
     private static final String DUPLICATE_CODE = "R24";
     private static final Pattern DISHONOR_CODES = Pattern.compile("R6[0-9]|R70");
@@ -39,7 +39,7 @@ final class ReturnReport implements ParsedReport {
             // A reversal has its payment's reference, and the return of a reversal leaves the money with the worker.
             if (ordinal < endOrdinal
                     && RETURNED_CREDIT_CODES.contains(entry.getTransactionCode())
-                    && List.of(RETURN_TYPE, CHANGE_TYPE).contains(entry.getAddendaField(2, 3))) {
+                    && TYPE_AND_CODE.matcher(entry.getAddendaField(2, 6)).matches()) {
                 entriesByOrdinal
                         .computeIfAbsent(ordinal, _ -> new ArrayList<>(1))
                         .add(entry);

@@ -231,6 +231,11 @@ final class SftpBankServer implements BankServer {
     }
 
     @Override
+    public boolean hasStagedFile(String name) throws IOException {
+        return exists(stagingDirectory + name);
+    }
+
+    @Override
     public void deleteStagedFile(String name) throws IOException {
         if (exists(stagingDirectory + name)) {
             connect().remove(stagingDirectory + name);

@@ -32,6 +32,7 @@ final class FakeBank {
     final List<String> fileHeaders = new ArrayList<>();
     private final Map<BankServer.Report, byte[]> reports = new LinkedHashMap<>();
     private long modificationCount;
+    boolean refusesRenames;
 
     void addReport(String name, String content) {
         addReport(name, content.getBytes(StandardCharsets.UTF_8));
@@ -133,12 +134,20 @@ final class FakeBank {
             @Override
             public boolean releaseFile(String name) throws IOException {
                 return faults.runOperation(() -> {
+                    if (refusesRenames) {
+                        throw new IOException("Permission denied");
+                    }
                     byte[] content = stagedFiles.remove(name);
                     if (content != null) {
                         collectFile(name, content);
                     }
                     return content != null;
                 });
+            }
+
+            @Override
+            public boolean hasStagedFile(String name) throws IOException {
+                return faults.runOperation(() -> stagedFiles.containsKey(name));
             }
 
             @Override

@@ -117,6 +117,29 @@ class FileSenderTest extends RailScenario {
     }
 
     @Test
+    void ignoresTheRejectionOfAFileThatCanStillArrive() throws IOException {
+        start(Map.of());
+        fixture.bank.refusesRenames = true;
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(2_000);
+        runStepAfter(120_000);
+        assertThat(listProblems()).singleElement().asString().startsWith("bank_files_delayed");
+        String name = fixture.bank.stagedFiles.keySet().iterator().next();
+        fixture.bank.addReport("1.csv", "file,status,entry_count,credit_total\n" + name + ",rejected,1,10.01\n");
+
+        fixture.bank.refusesRenames = false;
+        runStepAfter(60_000);
+        runStepAfter(1_000);
+
+        assertThat(fixture.bank.arrivals).hasSize(1);
+        assertThat(fixture.readAllReceipts()).allMatch(Receipt::getSubmitted);
+        assertThat(listProblems())
+                .singleElement()
+                .asString()
+                .contains("1.csv: its lines about " + name + " are ignored");
+    }
+
+    @Test
     void stopsAtAnArchiveThatHasLostOrChangedSegments() throws IOException {
         start(Map.of());
         submitPayouts(fixture.createPayout("acme"));

@@ -187,7 +187,7 @@ class RailSimulationTest {
             if (rejectsBatch) {
                 fixture.bank.addReport(
                         name + ".rejected.csv",
-                        FakeBank.formatAcknowledgement(isRejected.get(true), "rejected", "1", "", "E1"));
+                        FakeBank.formatAcknowledgement(isRejected.get(true), "rejected", "1", "", "R17"));
             }
             isRejected
                     .get(true)

@@ -4,6 +4,8 @@ import static dev.payoutdb.server.gateway.nacha.FakeBank.formatAcknowledgement;
 import static dev.payoutdb.server.gateway.nacha.FakeBank.formatReturn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.gateway.nacha.FakeBank.Arrival;
 import java.io.IOException;
@@ -23,7 +25,7 @@ class ReportTest extends RailScenario {
 
     @BeforeEach
     void sendFile() throws IOException {
-        start(Map.of("ignored_reports", "ignored.txt"));
+        start(Map.of("ignored_reports", "ignored.txt", "rejection_codes", "E7"));
         submitPayouts(fixture.createPayout("acme"), fixture.createPayout("acme"), fixture.createPayout("bolt"));
         runStepAfter(2_000);
         entries = fixture.bank.arrivals;
@@ -79,9 +81,6 @@ class ReportTest extends RailScenario {
                 .extracting(Receipt::getReceiptId)
                 .containsExactly(reference);
 
-        assertThat(importResults("2.csv", formatAcknowledgement(entries, "settled", "", "", "")))
-                .isEmpty();
-        assertThat(listProblems()).singleElement().asString().contains("2.csv: line 2", "entry_count=3");
         assertThat(importResults(
                         "2.csv", formatAcknowledgement(List.of(entries.get(0), entries.get(2)), "Settled", "", "", "")))
                 .containsExactly("paid", "paid");
@@ -89,12 +88,54 @@ class ReportTest extends RailScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"pended,''", "duplicate,''", "rejected,R24", "rejected,File already exists", "rejected,DUPL"})
+    @CsvSource({
+        "pended,''",
+        "duplicate,''",
+        "rejected,R24",
+        "rejected,R24 ENTRY",
+        "rejected,File already exists",
+        "rejected,AM05"
+    })
     void declinesNothingThatTheBankMayStillPay(String status, String code) throws IOException {
         assertThat(importResults("1.csv", formatAcknowledgement(entries, status, "", "", code)))
                 .isEmpty();
 
-        assertThat(listProblems()).singleElement().asString().contains("bank_file_unacknowledged", "may");
+        assertThat(listProblems()).singleElement().asString().contains(" may ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"settled", "accepted", "pended", "duplicate"})
+    void raisesAConflictIfTheBankContradictsItsRejection(String status) throws IOException {
+        assertThat(importResults("1.csv", formatAcknowledgement(entries, "rejected", "", "", "")))
+                .containsOnly("declined");
+
+        assertThat(importResults("2.csv", formatAcknowledgement(entries, status, "", "", "")))
+                .containsExactly("conflict", "conflict", "conflict");
+    }
+
+    @Test
+    void raisesAConflictOnlyForTheRejectedEntriesOfASettlement() throws IOException {
+        assertThat(importResults("1.csv", formatAcknowledgement(entries.subList(2, 3), "rejected", "2", "", "R17")))
+                .containsExactly("declined");
+        assertThat(importResults("2.csv", formatAcknowledgement(entries, "accepted", "", "", "")))
+                .isEmpty();
+
+        assertThat(importResults("3.csv", formatAcknowledgement(entries, "settled", "", "", "")))
+                .containsExactly("paid", "paid", "conflict");
+    }
+
+    @Test
+    void queuesAReplacementOnlyOnceItsOriginalHasAResult() throws IOException {
+        PayoutRequest.Builder first = fixture.createPayout("acme").setReplaces(Employers.toStoredId("acme", "k1"));
+        PayoutRequest.Builder second = fixture.createPayout("acme").setReplaces(first.getIdempotencyKey());
+        assertThat(submitPayouts(first)).extracting(Receipt::getCode).containsExactly("original_open");
+        assertThat(submitPayouts(second)).extracting(Receipt::getCode).containsExactly("original_open");
+
+        assertThat(importResults("1.csv", formatAcknowledgement(entries, "rejected", "", "", "")))
+                .containsOnly("declined");
+
+        assertThat(submitPayouts(fixture.createPayout("acme").setReplaces(second.getIdempotencyKey())))
+                .allMatch(Receipt::getSubmitted);
     }
 
     @ParameterizedTest
@@ -123,7 +164,12 @@ class ReportTest extends RailScenario {
                                 + entries.get(2).detail() + "\n" + genuine))
                 .containsExactly("returned");
 
-        assertThat(listProblems()).singleElement().asString().contains("1.ach: 3 entries", "[1, 3, 5]");
+        assertThat(importResults("2.ach", genuine.replace("799R03", "799C01") + genuine.replace("799R03", "799   ")))
+                .isEmpty();
+        assertThat(listProblems())
+                .singleElement()
+                .asString()
+                .contains("2.ach: 2 entries", "1.ach: 3 entries", "[1, 3, 5]");
     }
 
     @Test
@@ -155,13 +201,14 @@ class ReportTest extends RailScenario {
     static Stream<String> listMalformedReports() {
         return Stream.of(
                 "a.csv=",
-                "a.csv=file,status\nFILE,settled",
-                "a.csv=file,status,entry_count,credit_total,trace\nFILE,rejected,3,30.06,1",
-                "a.csv=file,status,entry_count,credit_total\nFILE,rejected,3,30.07",
-                "a.csv=file,status,entry_count,credit_total\nFILE,expired,3,30.06",
-                "a.csv=file,status,entry_count,credit_total,batch\nFILE,rejected,3,30.06",
-                "a.csv=file,status,entry_count,credit_total,batch\nFILE,rejected,3,30.06,3",
-                "a.csv=file,status,entry_count,credit_total\nZZZ-00000001.ach,rejected,3,30.06",
+                "a.csv=file,status\nFILE,settled\n",
+                "a.csv=file,status,entry_count,credit_total,trace\nFILE,rejected,3,30.06,1\n",
+                "a.csv=file,status,entry_count,credit_total\nFILE,rejected,3,30.07\n",
+                "a.csv=file,status,entry_count,credit_total\nFILE,expired,3,30.06\n",
+                "a.csv=file,status,entry_count,credit_total,batch\nFILE,rejected,3,30.06\n",
+                "a.csv=file,status,entry_count,credit_total,batch\nFILE,rejected,3,30.06,3\n",
+                "a.csv=file,status,entry_count,credit_total\nZZZ-00000001.ach,rejected,3,30.06\n",
+                "a.csv=file,status,entry_count,credit_total,code\nFILE,rejected,3,30.06,",
                 "a.ach=<html>",
                 "a.ach=621",
                 "a.ach=101 021000021");
