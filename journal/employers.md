@@ -72,6 +72,8 @@ Two kinds of unsubmitted rows still had no claim: those of `default`, and those 
 | `default`'s files claim too, and the rebuild also reads the homes' files | Every file of an existing cluster would need all shards, and cost a further row for each payout. It also misses a file that is admitted after the other employer has paid it, and then corrected. |
 | **A correction claims each stopped row that has no payout** | Chosen. The second payment needs a correction, so only corrections pay for the check. One claim settles both orders: it finds the other employer's payment, or stops a later one. |
 
+A model's test then paid twice through an unsubmitted row that was itself a correction. We had asked only about the key that it replaces, which was stopped. Its own key is now looked up and claimed too.
+
 The finding can be confirmed, because the other employer's run may be cancelled. The rerun itself is still paid, once, under the employer that its sender named.
 
 **Payouts of `default` did not wait for the rebuild.** With its scans dropped for 3 s, 5 of 10 paid wages were accepted again. The primary now refuses new keys until the rebuild ends, and the router resends them.

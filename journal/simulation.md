@@ -394,13 +394,13 @@ Each range was new, and a seed repeats only on its commit.
 | 4062659 | A shard did not pay a key within 60 s | [Fixed](bugs/preview-delays-a-forced-recovery.md) in 0.5.0. It reread two providers' logs at 10 receipts a page. |
 | 4097380 | A node with another cluster's disk replied to a read, with `TOKEN_NOT_REACHED` and no data | [Fixed](bugs/history-confirmed-by-a-delayed-message.md) in 0.5.0. Two witnesses had that cluster's disks at different times. We infer that a replayed old packet of one, with the other's answer, made the quorum that confirms a node's history. Counting only replies to the node's own recent queries should fix it. |
 
-## Five seeds that failed through the harness
+## Five failures in 8,000 seeds
 
-Of 8,000 new seeds, five failed. We traced each to the harness, from its trace and the source.
+Of 8,000 new seeds, five failed. We traced each to the harness, and were wrong about two.
 
 | Seed | Symptom | Cause | Change |
 |---|---|---|---|
 | 3103748 | A replaced payout was sent | A gateway was suspended between its grant and its write. The real adapters check the deadline on the wall clock too, and the simulated one did not. | It does now. |
-| 3103954, 3105494 | A sandbox's receipt paid a payout | The route changed in the millisecond in which the shard learned the bank's account. A batch was already under way with the earlier identity, as at a bank that names none. | The incident begins two send deadlines later. |
+| 3103954, 3105494 | A sandbox's receipt paid a payout | The route changed in the millisecond in which the shard learned the bank's account. A batch was already under way with the earlier identity, as at a bank that names none. | We first delayed the incident, and a reviewing model objected that this hid a real wrong answer. The delay is gone, and a gateway no longer trusts a reply that names an account which its proof did not find. |
 | 3104109 | No forced epoch started | The refusal named a node that had just returned, and the operator drew from an earlier list. | It draws from the running nodes. |
 | 3107604 | A second arrival | The operator took a pending payout from the unapplied state of a primary that had just restarted, which no read shows. | It waits for the applied log. |

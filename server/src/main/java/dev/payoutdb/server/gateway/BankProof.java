@@ -218,6 +218,15 @@ final class BankProof {
         return checkAccountId(provenAccountId);
     }
 
+    /** Returns a reason if the adapter's last reply names an account although the proof found none. It may be a sandbox's. */
+    Optional<String> checkAccountIsProven() {
+        if (adapter.findBankAccountId().orElse("").equals(provenAccountId)) {
+            return Optional.empty();
+        }
+        requireNewProof();
+        return Optional.of("The reply names a bank_account_id that no probe has proven");
+    }
+
     private Optional<String> checkAccountId(String furtherExpectedId) {
         String statedId = adapter.findBankAccountId().orElse("");
         Optional<String> mismatch = Stream.concat(

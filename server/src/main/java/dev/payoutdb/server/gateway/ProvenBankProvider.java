@@ -73,7 +73,7 @@ final class ProvenBankProvider implements BankProvider {
     private SubmitResult checkSubmission(SubmitResult result, List<ByteString> bodies) {
         proof.recordSubmission();
         if (result instanceof SubmitResult.Answered(List<Receipt> receipts)) {
-            Optional<String> mismatch = proof.checkAccountId();
+            Optional<String> mismatch = proof.checkAccountId().or(proof::checkAccountIsProven);
             if (mismatch.isPresent()) {
                 return new SubmitResult.Unknown(mismatch.get());
             }

@@ -105,8 +105,6 @@ public final class BankIncidents {
                         .allMatch(identity -> namesAccount
                                 ? !identity.getBankAccountId().isEmpty()
                                 : identity.getAnchorsCount() > 0));
-        // A batch that was handed over before has the earlier identity.
-        cluster.runFor(2 * cluster.getTopology().getSetting(Setting.SEND_DEADLINE_MS));
         boolean followsOutage = random.nextBoolean();
         if (followsOutage) {
             setBankConnected(false);

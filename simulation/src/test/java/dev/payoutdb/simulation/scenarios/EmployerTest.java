@@ -124,6 +124,25 @@ class EmployerTest extends PayFileScenario {
     }
 
     @Test
+    void refusesToCorrectAnUnsubmittedCorrectionThatWasPaidOutsideItsRun() {
+        startPayroll(1);
+        setOutboxesPaused(true);
+        pay(declareRun("january"), ANN, BOB, CYD);
+        cancelRun("january");
+        setOutboxesPaused(false);
+        admit(declareCorrection("fix", "january"), ANN, BOB, CYD);
+        payAs(FAR, declareRun("fix"), ANN);
+        write(createSession(), createRows("fix", List.of(BOB)).getFirst().request());
+        cancelRun("fix");
+
+        assertFindings(
+                tryPay(declareCorrection("again", "fix"), ANN, BOB, CYD), Kind.CANCELLED_RUN, Kind.CANCELLED_RUN);
+
+        pay(declareCorrection("rest", "fix"), CYD);
+        assertPaymentCount(1, ANN, BOB, CYD);
+    }
+
+    @Test
     void refusesARerunOfUnsubmittedRowsThatWereCorrected() {
         startPayroll(1);
         admit(declareRun("january"), ANN, BOB);

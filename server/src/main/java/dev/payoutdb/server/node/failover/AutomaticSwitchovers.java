@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.Placement;
 import dev.payoutdb.core.proto.PromotionRequest;
 import dev.payoutdb.core.proto.PromotionTrigger;
 import dev.payoutdb.core.proto.SwitchoverRequest;
+import dev.payoutdb.core.proto.UnreadOutage;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.WitnessLink;
 import dev.payoutdb.server.node.commit.WitnessQuorum;
@@ -194,6 +195,9 @@ public final class AutomaticSwitchovers {
             return Optional.of("An operator has pinned the primary.");
         } else if (!context.getState().getLedgers().areAllSignedOff()) {
             return Optional.of("A ledger is not signed off.");
+        } else if (context.getState().getHeader().getBank().getUnreadOutage() == UnreadOutage.SHORT_OUTAGE) {
+            return Optional.of(
+                    "The shard is reading the bank's log after an outage, and a new primary would start again.");
         } else if (followers.isDeclaredLost(context.getPreferredSite())) {
             return Optional.of("The preferred site is declared lost.");
         } else if (getReturnTargets().isEmpty()) {

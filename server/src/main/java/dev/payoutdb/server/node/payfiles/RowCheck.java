@@ -72,6 +72,8 @@ final class RowCheck {
     /** The corrected rows that have no payout, so that a rerun under another employer may have paid them. */
     private final List<Match> unsubmittedOriginals = new ArrayList<>(0);
 
+    private final List<String> storedOriginalKeys = new ArrayList<>(0);
+
     /** The row's chain of replacements, and the runs whose rows at its destination it has accounted for. */
     private Set<String> chainKeys = Set.of();
 
@@ -109,10 +111,15 @@ final class RowCheck {
         if (lookup == null) {
             return List.of();
         }
-        List<Question> questions = new ArrayList<>(List.of(new Question(lookup, this::receiveChain)));
+        List<Question> questions = new ArrayList<>();
+        if (match != null) {
+            addOwnKeyQuestion(match, questions);
+        }
+        questions.add(new Question(lookup, this::receiveChain));
         if (match != null) {
             for (Match version : home.corrections()
                     .reserveOtherVersions(claim, match, getDeclaration().getCorrectsList())) {
+                addOwnKeyQuestion(version, questions);
                 questions.add(new Question(
                         lookup.toBuilder()
                                 .setIdempotencyKey(version.getChainKey())
@@ -122,6 +129,23 @@ final class RowCheck {
             }
         }
         return questions;
+    }
+
+    /** A corrected correction is looked up by the key that it replaces, and its own may have been paid outside that chain. The answers keep their order. */
+    private void addOwnKeyQuestion(Match version, List<Question> questions) {
+        String key = version.original().getIdempotencyKey();
+        if (!version.getChainKey().equals(key)) {
+            Lookup lookup = Lookup.newBuilder()
+                    .setSubject(Subject.PAYOUT)
+                    .setIdempotencyKey(key)
+                    .setAccountId(row.getAccountId())
+                    .build();
+            questions.add(new Question(lookup, result -> {
+                if (result.getFound()) {
+                    storedOriginalKeys.add(key);
+                }
+            }));
+        }
     }
 
     private StoredRunHold getRunHold() {
@@ -255,19 +279,31 @@ final class RowCheck {
 
     /** Adds a finding unless the wage of {@code version} is unpaid, and only a correction can still pay it. */
     private void checkStopped(Match version, WageReply.Result result) {
+        String key = version.original().getIdempotencyKey();
         if (result.getFound()) {
             Wage last = result.getChainList().getLast();
             if (!result.getRefusal().isEmpty()) {
                 addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
             }
-            return;
-        }
-        if (!result.getIsRunCancelled()) {
+            if (version.getChainKey().equals(key)
+                    || result.getChainList().stream()
+                            .anyMatch(member ->
+                                    member.getClaim().getIdempotencyKey().equals(key))) {
+                return;
+            }
+        } else if (!result.getIsRunCancelled()) {
             addFinding(
                     Kind.TOO_LATE,
                     version.original(),
                     version.payRunId(),
                     "The account's shard lacks the run's cancellation. Cancel the run again.");
+        }
+        if (storedOriginalKeys.contains(key)) {
+            addFinding(
+                    Kind.CANCELLED_RUN,
+                    version.original(),
+                    version.payRunId(),
+                    "That row's key was also sent outside its run, which may have paid this wage.");
         }
         unsubmittedOriginals.add(version);
         // The key is unused, so a file of any run that is not cancelled can still pay it.
