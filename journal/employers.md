@@ -73,6 +73,7 @@ Two kinds of unsubmitted rows still had no claim: those of `default`, and those 
 | **A correction claims each stopped row that has no payout** | Chosen. The second payment needs a correction, so only corrections pay for the check. One claim settles both orders: it finds the other employer's payment, or stops a later one. |
 
 A model's test then paid twice through an unsubmitted row that was itself a correction. We had asked only about the key that it replaces, which was stopped. Its own key is now looked up and claimed too.
+A second correction of the first run paid twice as well, because we relied on the account's shard to refuse one of two replacements. That exemption is deleted, so an unsubmitted rival is always a finding.
 
 The finding can be confirmed, because the other employer's run may be cancelled. The rerun itself is still paid, once, under the employer that its sender named.
 

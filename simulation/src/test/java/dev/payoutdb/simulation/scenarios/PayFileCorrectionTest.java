@@ -213,7 +213,12 @@ class PayFileCorrectionTest extends PayFileScenario {
         cancelPartlyPaidRun("january", ANN, BOB);
         admit(declareCorrection("v2", "january"), BOB.withAmount(2));
 
-        pay(declareCorrection("v3", "january"), BOB.withAmount(3));
+        Outcome refused = tryPay(declareCorrection("v3", "january"), BOB.withAmount(3));
+        assertFindings(refused, Kind.CANCELLED_RUN);
+        assertThat(runClient(createClient(declareCorrection("v3", "january"), BOB.withAmount(3))
+                                .setConfirmation(refused.getConfirmation()))
+                        .countCommittedRows())
+                .isEqualTo(1);
 
         assertError(
                 tryPay(declareCorrection("v2", "january"), BOB.withAmount(2))

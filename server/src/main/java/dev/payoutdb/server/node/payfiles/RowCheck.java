@@ -355,24 +355,16 @@ final class RowCheck {
     }
 
     /**
-     * The account's shard permits only one of two corrections that replace payouts of one chain. A correction of a row without a
-     * payout replaces nothing, even if that payout is stored later, so only the home shard can tell it from a second one.
+     * Another correction of the wage has no payout in its chain, so only the home shard knows of it. It may still be submitted, or may
+     * have been paid without its run or under another employer, where it replaces nothing.
      */
     private void findRivalCorrections(String originalKey) {
-        boolean isLinked = !claim.getReplaces().isEmpty();
         addCollision(
                 Kind.CANCELLED_RUN,
                 selectCounted(home.corrections()
                         .streamCorrectors(originalKey)
                         .filter(rival -> !rival.getIdempotencyKey().equals(row.getIdempotencyKey())
-                                && !chainKeys.contains(rival.getIdempotencyKey()))
-                        .filter(rival -> !(isLinked && book.isAdmitted(rival) && isLinkedInEveryFile(rival)))));
-    }
-
-    /** Any file that has the key of {@code rival} may have stored its payout. */
-    private boolean isLinkedInEveryFile(WageClaim rival) {
-        return index.readManifest(rival.getIdempotencyKey()).live().stream()
-                .allMatch(other -> chainKeys.contains(other.getReplaces()));
+                                && !chainKeys.contains(rival.getIdempotencyKey()))));
     }
 
     /** Compares the row with the index, and adds its claims. */
