@@ -59,6 +59,9 @@ A model that tested the adapter on real processes paid wages twice through `reis
 | A settlement after a rejection only made its report unusable. | An alarm does not stop `reissue`. | It is a conflict. |
 | The ISO codes for duplicates declined, and so did a row that was cut inside its code. | We listed the dangerous codes. | Only known codes decline, and the last row needs its line break. |
 
+It also got one key to the bank twice. After a forced failover the operator revoked the bank's credential, as for an API, and an old gateway still wrote to the archive. A warning would not have fixed that. The archive has every key, and
+each append depends on its whole state, so it now answers a known key with its first receipt. That costs one read of the index for each payout. And a change of options could stop all payments, because the SSH client swallowed the interrupt that ends the old worker.
+
 ## Lookups
 
 | Option | Result |

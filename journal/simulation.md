@@ -404,3 +404,6 @@ Of 8,000 new seeds, five failed. We traced each to the harness, and were wrong a
 | 3103954, 3105494 | A sandbox's receipt paid a payout | The route changed in the millisecond in which the shard learned the bank's account. A batch was already under way with the earlier identity, as at a bank that names none. | We first delayed the incident, and a reviewing model objected that this hid a real wrong answer. The delay is gone, and a gateway no longer trusts a reply that names an account which its proof did not find. |
 | 3104109 | No forced epoch started | The refusal named a node that had just returned, and the operator drew from an earlier list. | It draws from the running nodes. |
 | 3107604 | A second arrival | The operator took a pending payout from the unapplied state of a primary that had just restarted, which no read shows. | It waits for the applied log. |
+
+Two more seeds failed on a later commit. In 4625 a gateway's store was damaged while it ran, and it was then restarted in order. The audit excused only the pulls of its predecessors, and now excuses that process's too.
+In 4799 a shard paid 75 s after a resume, against a limit of 60 s. Its bank gave 165 receipts a second, and the gateways read the log about ten times. We did not find why so often, and changed nothing.

@@ -440,7 +440,7 @@ public final class LedgerCommand {
         int runOnLedgers(List<GapLedger> ledgers, OperatorClient operator, Terminal terminal)
                 throws IOException, InterruptedException {
             terminal.printNote(
-                    "You state that the old gateways are stopped or their bank credentials revoked, and that the bank holds no unprocessed request of theirs.");
+                    "You state that the old gateways are stopped or their bank credentials revoked (with ACH files, those of the archive), and that the bank holds no unprocessed request of theirs.");
             ledgers.stream()
                     .flatMap(ledger -> ledger.signOffBlockers().stream())
                     .filter(blocker -> blocker.contains("provider.retired"))

@@ -75,6 +75,10 @@ public final class Machine {
     private boolean restartPending;
     private Cancellable supervisorRestart = () -> {};
     private long lastUncleanStopNanos = -1;
+
+    /** The running process stores its pulls in a damaged store, so its successor may lack them. */
+    private boolean hasDamagedStore;
+
     private @Nullable Router router;
     private @Nullable Node node;
     private @Nullable Witness witness;
@@ -360,6 +364,7 @@ public final class Machine {
         diskGeneration++;
         // A running gateway attests from memory, so damage excuses only the pulls of its predecessors.
         lastUncleanStopNanos = isRunning() ? startNanos : world.scheduler().getNowNanos();
+        hasDamagedStore |= isRunning();
         damage.accept(store);
     }
 
@@ -406,6 +411,10 @@ public final class Machine {
     }
 
     private void terminate() {
+        if (hasDamagedStore) {
+            lastUncleanStopNanos = world.scheduler().getNowNanos();
+            hasDamagedStore = false;
+        }
         restartPending = false;
         supervisorRestart.cancel();
         loop.terminate();

@@ -42,6 +42,10 @@ final class RailHost {
     private final SegmentStore segments;
     private final Thread thread;
     private volatile String unreadyReason = "The adapter is reading the archive";
+
+    /** The SSH client takes an interrupt for a failed request, and clears it. */
+    private volatile boolean isClosed;
+
     private volatile @Nullable String archiveId;
     private volatile @Nullable RailWorker worker;
 
@@ -85,7 +89,7 @@ final class RailHost {
                     unreadyReason = reason;
                 }
                 environment.sleep(STEP_INTERVAL_MS);
-            } while (gateway != null || !unreadyReason.isEmpty());
+            } while (!isClosed && (gateway != null || !unreadyReason.isEmpty()));
         } catch (InterruptedIOException _) {
             unreadyReason = "The adapter is closed";
         }
@@ -159,10 +163,15 @@ final class RailHost {
 
     /** Stops the worker and {@code users}, which may use the log, and then closes it. */
     void close(List<ExecutorService> users, Duration timeout) {
+        isClosed = true;
         thread.interrupt();
         users.forEach(ExecutorService::shutdownNow);
         try {
-            boolean hasStopped = thread.join(timeout);
+            // One step can make several blocking calls.
+            for (long count = 0; count < timeout.toSeconds() && !thread.join(Duration.ofSeconds(1)); count++) {
+                thread.interrupt();
+            }
+            boolean hasStopped = !thread.isAlive();
             for (ExecutorService user : users) {
                 hasStopped &= user.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
             }

@@ -17,19 +17,23 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The log that all gateways share. Only one writer can create the next segment, so each append is conditional on the whole state
  * before it. It is thread-safe, and blocks. See journal/file-rail.md.
  */
 final class RailLog {
+    private static final Logger LOG = LoggerFactory.getLogger(RailLog.class);
     private static final long SETTLEMENT_TIMEOUT_MS = 120_000;
     private static final long RETRY_DELAY_MS = 250;
     private static final String OPEN_ORIGINAL_CODE = "original_open";
@@ -41,6 +45,10 @@ final class RailLog {
         UnknownOutcomeException(Exception cause) {
             super(cause.getMessage(), cause);
         }
+    }
+
+    interface SegmentFactory {
+        Optional<RailSegment.Builder> createSegment(RailState state) throws IOException;
     }
 
     interface EntryVisitor {
@@ -95,15 +103,13 @@ final class RailLog {
     }
 
     /**
-     * Appends what {@code createSegment} returns for the state at the log's end, and returns that segment. The function runs again
+     * Appends what {@code factory} returns for the state at the log's end, and returns that segment. It runs again
      * if another writer comes first, and returns nothing to give up.
      */
-    synchronized Optional<RailSegment> appendSegment(Function<RailState, Optional<RailSegment.Builder>> createSegment)
-            throws IOException {
+    synchronized Optional<RailSegment> appendSegment(SegmentFactory factory) throws IOException {
         for (int attemptCount = 0; ; attemptCount++) {
             RailState state = attemptCount == 0 ? checkLastSegment() : catchUp();
-            RailSegment segment = createSegment
-                    .apply(state)
+            RailSegment segment = factory.createSegment(state)
                     .map(builder -> linkSegment(builder, state))
                     .orElse(null);
             if (segment == null) {
@@ -173,23 +179,41 @@ final class RailLog {
                                     .setCode(code)
                                     .build());
         }
+        Map<String, Receipt> earlierReceipts = new LinkedHashMap<>();
+        List<String> keys =
+                payouts.stream().map(PayoutRequest::getIdempotencyKey).toList();
         return appendSegment(state -> {
+                    // A gateway that a restore has not fenced may have submitted a key too. The append depends on this
+                    // state.
+                    earlierReceipts.clear();
+                    readReceipts(keys)
+                            .forEach(receipt -> earlierReceipts.putIfAbsent(receipt.getIdempotencyKey(), receipt));
                     RailSegment.Builder segment = RailSegment.newBuilder();
                     long ordinal = state.getNextOrdinal();
                     for (Receipt receipt : receipts) {
-                        segment.addReceipts(receipt.toBuilder()
-                                .setReceiptId(
-                                        receipt.getSubmitted()
-                                                ? references.formatReference(ordinal++)
-                                                : "%s-%d-%d"
-                                                        .formatted(
-                                                                references.getPrefix(),
-                                                                state.getNextSegment(),
-                                                                segment.getReceiptsCount())));
+                        if (!earlierReceipts.containsKey(receipt.getIdempotencyKey())) {
+                            segment.addReceipts(receipt.toBuilder()
+                                    .setReceiptId(
+                                            receipt.getSubmitted()
+                                                    ? references.formatReference(ordinal++)
+                                                    : "%s-%d-%d"
+                                                            .formatted(
+                                                                    references.getPrefix(),
+                                                                    state.getNextSegment(),
+                                                                    segment.getReceiptsCount())));
+                        }
                     }
                     return Optional.of(segment).filter(_ -> mayWrite.getAsBoolean());
                 })
-                .map(RailSegment::getReceiptsList);
+                .map(segment -> {
+                    if (!earlierReceipts.isEmpty()) {
+                        LOG.warn(
+                                "The archive already had key_count={} of a submission, and does not queue them again",
+                                earlierReceipts.size());
+                    }
+                    return Stream.concat(segment.getReceiptsList().stream(), earlierReceipts.values().stream())
+                            .toList();
+                });
     }
 
     /**
@@ -221,6 +245,10 @@ final class RailLog {
     /** Returns every receipt of {@code idempotencyKeys}, in the order of the log. */
     List<Receipt> lookUpReceipts(Collection<String> idempotencyKeys) throws IOException {
         catchUp();
+        return readReceipts(idempotencyKeys);
+    }
+
+    private List<Receipt> readReceipts(Collection<String> idempotencyKeys) throws IOException {
         Set<String> keys = Set.copyOf(idempotencyKeys);
         Set<Long> segmentNumbers = new TreeSet<>();
         keys.forEach(key -> segmentNumbers.addAll(index.listSegments(key)));

@@ -2,8 +2,6 @@ package dev.payoutdb.server.gateway.nacha;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.Strings;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
@@ -14,10 +12,13 @@ import dev.payoutdb.core.proto.RailSegment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads and writes the segments of the archive's log. An object is the SHA-256 of a {@link RailSegment}, and then that message. */
 final class SegmentStore {
     private static final int FORMAT_VERSION = 1;
+    private static final int ARCHIVE_ID_LENGTH = 14;
     private static final int HASH_BYTES = 32;
     private static final int MAX_SEGMENT_BYTES = 256 << 20;
     private static final long CACHE_BYTES = 16 << 20;
@@ -49,9 +50,10 @@ final class SegmentStore {
                     "The archive overwrites existing objects, so two gateways could send the same entries. It must support If-None-Match.");
         }
         if (!hasSegment(0)) {
-            String archiveId = Ascii.toUpperCase(new StringBuilder(Strings.padStart(
-                            Long.toUnsignedString(environment.drawNonce(), Character.MAX_RADIX), 13, '0'))
-                    .reverse());
+            // Only letters, or a spreadsheet would take some references for numbers.
+            String archiveId = IntStream.range(0, ARCHIVE_ID_LENGTH)
+                    .mapToObj(_ -> Character.toString('A' + Math.floorMod(environment.drawNonce(), 'Z' - 'A' + 1)))
+                    .collect(Collectors.joining());
             createSegment(RailSegment.newBuilder()
                     .setCreatedAtMs(environment.getWallClockMs())
                     .setOpening(RailSegment.Opening.newBuilder()

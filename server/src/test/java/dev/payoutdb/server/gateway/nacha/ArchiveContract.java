@@ -3,20 +3,21 @@ package dev.payoutdb.server.gateway.nacha;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.ByteSource;
-import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.gateway.MemoryRows;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What every archive must do. */
@@ -44,35 +45,46 @@ abstract class ArchiveContract {
     }
 
     @Test
-    void ordersTheSubmissionsOfConcurrentGateways() throws Exception {
+    void queuesEachKeyOfConcurrentGatewaysOnce() throws Exception {
         try (Archive archive = new RailOptions(getOptions()).openArchive();
                 ExecutorService executor = Executors.newCachedThreadPool()) {
             new SegmentStore(archive).initializeLog("sftp://bank", new SystemEnvironment());
-            List<Callable<List<String>>> writers = Collections.nCopies(WRITER_COUNT, () -> {
-                RailLog log = openLog(archive);
-                List<String> references = new ArrayList<>();
-                for (int count = 0; count < 5; count++) {
-                    references.add(log.submitPayouts(
-                                    List.of(RailFixture.createPayout("acme", "k", 1)
-                                            .build()),
-                                    () -> true)
-                            .orElseThrow()
-                            .getFirst()
-                            .getReceiptId());
-                }
-                return references;
-            });
+            List<PayoutRequest> payouts = IntStream.range(0, 10)
+                    .mapToObj(index ->
+                            RailFixture.createPayout("acme", "k" + index, 1).build())
+                    .toList();
+            List<Callable<Set<String>>> writers = IntStream.range(0, WRITER_COUNT)
+                    .<Callable<Set<String>>>mapToObj(
+                            writer -> () -> submitPayouts(archive, writer % 2 == 0 ? payouts : payouts.reversed()))
+                    .toList();
 
-            List<String> references = new ArrayList<>();
-            for (Future<List<String>> result : executor.invokeAll(writers)) {
-                references.addAll(result.get());
+            List<Future<Set<String>>> results = executor.invokeAll(writers);
+
+            List<String> logged =
+                    openLog(archive)
+                            .lookUpReceipts(payouts.stream()
+                                    .map(PayoutRequest::getIdempotencyKey)
+                                    .toList())
+                            .stream()
+                            .map(Receipt::getReceiptId)
+                            .toList();
+            assertThat(logged).hasSameSizeAs(payouts).doesNotHaveDuplicates();
+            for (Future<Set<String>> result : results) {
+                assertThat(result.get()).containsExactlyInAnyOrderElementsOf(logged);
             }
-
-            assertThat(references).hasSize(5 * WRITER_COUNT).doesNotHaveDuplicates();
-            assertThat(openLog(archive).lookUpReceipts(List.of(Employers.toStoredId("acme", "k"))))
-                    .extracting(Receipt::getReceiptId)
-                    .containsExactlyInAnyOrderElementsOf(references);
         }
+    }
+
+    private static Set<String> submitPayouts(Archive archive, List<PayoutRequest> payouts) throws IOException {
+        RailLog log = openLog(archive);
+        Set<String> references = new HashSet<>();
+        for (PayoutRequest payout : payouts) {
+            references.add(log.submitPayouts(List.of(payout), () -> true)
+                    .orElseThrow()
+                    .getFirst()
+                    .getReceiptId());
+        }
+        return references;
     }
 
     private static RailLog openLog(Archive archive) throws IOException {
