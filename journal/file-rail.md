@@ -81,7 +81,10 @@ One run on a shared machine with a load average of 70, with a heap of 384 MiB, a
 | Importing its settlement | 6.7 s | 5.9 s |
 | A new gateway's index | 5.9 s | 5.2 s |
 
-The archive had 639 MB. One gateway writes one segment at a time, so a bucket that takes 100 ms to check the last and to write the next limits it to about 35,000 payouts a second with requests of 5,000, and 75,000 with 20,000. That is computed, not measured.
+The check for a known key came later. With it, submitting took 21.5 s of CPU time, so one gateway takes about 46,000 payouts a second. Each check is a range scan, which uses no Bloom filter, and a row for point reads would be the next step.
+That run's file took 22 s, with 10 s of CPU time.
+
+The archive had 639 MB. One gateway writes one segment at a time, so a bucket that takes 100 ms to check the last and to write the next limits it to about 24,000 payouts a second with requests of 5,000, and 38,000 with 20,000. That is computed, not measured.
 
 ## The simulated ACH bank
 

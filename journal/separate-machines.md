@@ -414,3 +414,27 @@ The others then added about 250,000 receipts a second, while the read advanced b
 At 12,000 payouts a second the read would catch up at once. Ending the read at the log's length at its start needs an operation that the provider's interface lacks.
 
 **Delivery.** In A, paused outboxes held 30 million payouts. In the nine intervals of 4 s that followed the first, 366,000 to 462,000 a second reached the bank, with a median of 425,000.
+
+## The results of 0.4.0
+
+40 shards with 30 million accounts ran 12,000 payouts and 200,000 reads a second on 130 separate machines, twice: at commits 5839e0c and 9a42f04. A figure is the worse of
+the two, unless it names one.
+
+Some conditions were easier than a deployment's. The bank had no rate limit. Reads by key named only recent payouts. The history check covered the 9.3 million payouts
+of the load, and not the preloaded ones. A percentile is that of the median second, which hides rare stalls.
+
+| Measure | Result | Goal |
+|---|---|---|
+| Reads refused with every follower stalled for 3 minutes | None | 0.1%: met |
+| Acknowledgement | p50 61 ms, p99 98 ms. Bare round trips and fsyncs have a p99 of 84 to 95 ms. | Within 1.5x: met in the median second |
+| Cores for each shard | 1.8, with 16 routers a region, and while two shards drained a backlog | 1.0: missed |
+| A crash with a gap of 50,000; three, in the first run | 2.1 to 2.6 s | 1.0 s: missed |
+| A silent death; two, in the first run | 2.3 and 2.5 s | 1.9 s: missed |
+| The region's loss, with 2.1 million ledger entries | **8.7 s** for the last shard, and 3.7 s for the median. The first run took 4.5 and 2.9 s. | 3 s: missed |
+| Reads after that loss | All answered, without a queue, after about 13 s | 5 s: missed |
+| Acknowledgement p50 from east after that loss | 225 ms | 215 ms: missed |
+| Delivery of a backlog by three gateways, in the first run | 425,000 payouts/s | 240,000: met |
+| A node's peak resident memory, with its mapped files | 548 MiB | 512 MiB without those files: not shown here |
+| The sum of a pay run of a million payouts, 50 times, in the second run | Median 41 ms, and 106 ms at worst | 100 ms: met in 49 of 50 |
+
+No payout failed, was left `uncertain` or `unresolved`, or reached the bank twice. Release 0.3.0 or an earlier one took 28 s for the region, used 2.5 cores a shard, and delivered 127,000 payouts/s.

@@ -427,3 +427,18 @@ Two tests of `BankBehaviorTest` on a bank that rejects everything failed for 7 o
 The other allowed 2 s for several single requests at 2 requests a second. Both limits now follow from the payouts' stored backoffs. The tests keep their seed. With other seeds, 2 of 24 runs still fail an earlier assertion, because a payout is not `pending` at that instant; we infer a late lookup at that rate.
 
 The expected failure `sendsEarlierPayoutsWhileLongOutagesRecur` demanded what [no rule can do safely](bank-outages.md#a-quota-on-the-log-and-a-bank-that-flaps). Its replacement demands that the payouts wait, that `status` names the way out, and that this way works.
+
+## A model's review of the changes for the file rail, upgrades and speed
+
+It read the removed lines of most tests and checks, and ran nothing. It found the replacements in `BankOutageTest`, `RefusalTest`, `ForcedSelectionTest`, `HoldCases`, `HeldKeyTest` and the storage and transport tests as strict. These were weaker:
+
+| Change | Result |
+|---|---|
+| A delay in the simulation's sandbox incident hid two wrong answers. | The delay is gone, and the gateway [is fixed](simulation.md#five-failures-in-8000-seeds). |
+| `ApprovalTest` no longer repeated a refused amendment. | A new test does. |
+| With `--receipts-by-key`, each ledger's entries are matched against only one generator's history. For the others, a payout's own `ledger_ids` and the totals stand in. | It stays, because the whole check did not finish at 30 million payouts. |
+| The history check accepts a masked account number even from a bank that should not mask. | Open |
+| With ACH files, the history check does not bound a payout's arrival for P4. | It stays, because a file leaves at its cut-off. |
+| Two limits in `BankBehaviorTest` grew, and `EmployerTest` lets a rerun under another employer pay once. | They stay, for the reasons above. |
+
+After that review, `PayFileCorrectionTest.paysOneOfTwoAdmittedCorrections` began to expect a finding and a confirmation before its second correction. No other model has read that change.

@@ -236,6 +236,22 @@ class ApprovalTest extends HoldScenario {
     }
 
     @Test
+    void paysOnlyAnAmendmentThatIsRepeatedAfterItsOriginal() {
+        startEmployer(1);
+        payRows(createEmployerRows(RUN, EVE, createWage("gus", 200_000, "5550204")));
+        assertThat(runClient(createClient(createAmendment(DAN, "-v2"))).countCommittedRows())
+                .isZero();
+        payRows(createEmployerRows(RUN, DAN));
+
+        assertThat(runClient(createClient(createAmendment(DAN, "-v2"))).countCommittedRows())
+                .isEqualTo(1);
+        approveRun(RUN);
+
+        assertPaymentCount(1, DAN);
+        assertThat(bank.findReceipt(RUN + ":dan")).isNull();
+    }
+
+    @Test
     void refusesAnAmendmentThatOvertakesItsOriginal() {
         startEmployer(1);
         payRows(createEmployerRows(RUN, EVE, createWage("gus", 200_000, "5550204")));
