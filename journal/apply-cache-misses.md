@@ -31,8 +31,8 @@ indexes whose pages differ between nodes, which it left out.
 | A new payout is encoded at once if it is held, or 24,000 are unsent | Pauses of a gap whose bank has paid a fifth, shared | 1,052; 1,069; 1,725 | 495; 462 |
 | All but the larger slices | The whole crash, idle | 3,382 to 3,707 | 2,474 with a profiler; 2,799 on a busy host |
 
-The slices became 256 KiB. The crash still had one full collection, so the heap became 672 MiB, with an eden of 224 and an old generation of 384. Its price is memory: a node's peak rose from about 700 to 840 MiB, and the limit is 1 GiB.
-[The final crashes](tenfold-load-results.md) have both changes.
+The slices became 256 KiB. The crash still had one full collection, so the heap became 672 MiB, with an eden of 224 and an old generation of 384. Its price is memory: a node's peak rose from about 700 to 870 MiB, or 927 with a gap of a million, and the limit is 1 GiB.
+[The final crashes](tenfold-load-results.md) have both changes, and took 2,195 to 2,247 ms. Each still had its full collection, so the larger old generation failed at that.
 
 ## The design
 

@@ -18,6 +18,37 @@ The gap of 500,000 crosses the proxy in about 0.55 s, beside its application.
 
 ## The final crashes
 
+Commit f887a124 and 0.6.1, alternately, with the commands of [Performance](../docs/performance.md#failover). Times are in ms from the death. The vCPUs waited for the host for at most 5 s in a run, and for 13 s in the first of 0.6.1.
+It adds [overlapped cache misses](apply-cache-misses.md), a [warm-up](apply-warm-up.md) and shorter steps of a failover to the earlier crashes below. The generator of 0.6.1 lacks this release's last changes, such as the optional peak.
+
+| Gap | Version | Sealed | Copied | Signed off | **Paying again** | Write p99.9; max | Read p99.9; max | Failed reads | Standby's GC pauses | Preload, payouts/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 500,000 | 0.6.1 | 198 | 2,358 | 7,969 | **8,271** | 8,864; 8,905 | 2,039; 2,060 | 2,678 | 1,364 | |
+| | 0.7.0 | 187 | 675 | 1,913 | **2,195** | 2,103; 2,103 | 2,306; 2,476 | 0 | 249 | |
+| | 0.6.1 | 214 | 2,447 | 7,025 | **7,294** | 8,106; 8,139 | 2,042; 2,078 | 2,361 | 1,348 | |
+| | 0.7.0 | 192 | 815 | 2,005 | **2,247** | 2,187; 2,187 | 2,312; 2,441 | 0 | 257 | |
+| | 0.6.1 | 218 | 2,324 | 7,090 | **7,338** | 8,028; 8,036 | 2,060; 2,071 | 2,383 | 1,263 | |
+| | 0.7.0 | 205 | 747 | 1,997 | **2,229** | 2,191; 2,191 | 2,273; 2,284 | 0 | 249 | |
+| 50,000 | 0.6.1 | 199 | 395 | 816 | **1,017** | 1,030; 1,030 | 2,449; 2,476 | 525 | 94 | 18,564 |
+| | 0.7.0 | 210 | 210 | 449 | **640** | 622; 622 | 1,185; 1,468 | 0 | 14 | 29,200 |
+| | 0.6.1 | 215 | 367 | 803 | **1,101** | 980; 980 | 2,228; 2,238 | 733 | 108 | 20,150 |
+| | 0.7.0 | 280 | 281 | 474 | **657** | 667; 667 | 887; 1,421 | 0 | 24 | 27,627 |
+| | 0.6.1 | 248 | 485 | 982 | **1,177** | 1,130; 1,130 | 2,404; 2,417 | 719 | 115 | 18,461 |
+| | 0.7.0 | 192 | 233 | 491 | **689** | 692; 692 | 957; 1,532 | 0 | 17 | 29,792 |
+| 50,000, silent | 0.7.0 | 1,331 | 1,332 | 1,515 | **1,707** | 1,663; 1,663 | 2,080; 2,339 | 0 | 13 | |
+| 1,000,000 | 0.7.0 | 226 | 1,141 | 3,456 | **3,698** | 3,664; 3,664 | 3,760; 3,875 | 0 | 387 | |
+
+| Ratio of the medians | Result | Least acceptable |
+|---|---|---|
+| A gap of 500,000 | 0.304. The pairs had 0.265, 0.308 and 0.304. | 0.3: **missed, by 28 ms** |
+| A gap of 50,000 | 0.60 | 0.65: met |
+| The preload's rate | 1.57 | 1.8: missed |
+
+A node's memory without files peaked at 864 to 872 MiB with 500,000, and at 927 MiB with a million. The larger old generation did not remove the full collection: each gap of 500,000 still had one.
+A large gap on a shard with 100 million payouts was not measured.
+
+## The earlier crashes
+
 Commit 3bb0be46 and 0.6.1, alternately, with the commands of [Performance](../docs/performance.md#failover). Times are in ms from the death.
 The preload had 200,000 accounts instead of 750,000, to save time.
 
@@ -48,6 +79,8 @@ Three more cases ran once each at commit 3ce1fa5a, without a preload. The host w
 | A crash of one of three shards, 50,000, with `--connections 8192` | 1,385 | **It says nothing about the other shards' reads,** whose p99 was 11.5 s before the stall. 27,448 reads failed. Whether the host, the generator or the router was the limit was not found. The other shards' write p99 rose from 196 to 286 ms. |
 
 ## The final comparison with PostgreSQL
+
+[A later comparison](front-end-cpu.md) showed no gain over this one.
 
 Commit 563f1c72. Six alternating runs would have taken over half an hour, so each pair ran at the same time on separate halves of the machine. They shared the disk and the memory bus.
 PostgreSQL's medians are within 4% of those that it had [alone](uuid-baseline.md). The first pair was slower on both sides.
@@ -80,7 +113,9 @@ The CPU figures had at most 200,000 accounts and windows of 10 to 20 s, so that 
 | 2b94923f, with `row_files_enabled=1` | Row files, parsing on other threads, fingerprints, and a [class archive](class-archive.md). The host was busy. | 867; 6,303 | 875 | 284 | 402 |
 | d9f69bce | A larger heap and larger generations | 730; 3,864 | | 246 | |
 
-## Where the time still goes
+## Where the time went at the earlier crashes
+
+[A later entry](apply-cache-misses.md#what-stands-in-the-way) has the present profile.
 
 - **The large gap.** At d9f69bce the standby's loop took 3,168 ms of CPU time, of which 2,192 applied chunks: 812 for outcomes, 580 for new payouts, 324 for batches and 324 for packing rows.
   Beside it, C2 took 2,850 ms, because that standby had applied only about 3,000 payouts before.
