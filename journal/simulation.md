@@ -407,11 +407,12 @@ Of 8,000 new seeds, five failed. We traced each to the harness, and were wrong a
 
 Two more seeds failed on a later commit. In 4625 a gateway's store was damaged while it ran, and it was then restarted in order. The audit excused only the pulls of its predecessors, and now excuses that process's too.
 
-Two further seeds made steady progress, and passed fixed limits of the final audit that ignored the run's drawn sizes. **We extended those limits,** each only while its cause is observed. No draw changes.
+Two further seeds make progress, and pass the final audit's time limits.
 
-| Seed | Measured | The limit now |
-|---|---|---|
-| 1406 | A snapshot of 993 KB, in pages of 206 bytes between the regions, took 108 s of the 120 s for convergence. | Up to 120 s more, while a replica is behind and a page was sent in the last second |
-| 4799 | A shard paid about 75 s after a resume, against 60 s. Its bank gave 165 receipts a second, and the gateways fetched the log about ten times. We infer three rounds for each of three shards, from the source. | The time of those rounds at the bank's rate limit, if the shard reports `receipt_log_unread` at the 60 s |
+| Seed | Measured |
+|---|---|
+| 1406 | A snapshot of 993 KB, in pages of 206 bytes between the regions, took 108 s. The run passes with a later deadline. |
+| 4799 | A shard paid about 75 s after a resume, against 60 s. Its bank gave 165 receipts a second, and the gateways fetched the log about ten times. We infer three rounds for each of three shards, from the source. |
 
-Shards whose scans are not periodic share no pages, so that cost grows with their number. That is a lead for the product.
+We first extended both limits, while a snapshot page or an unread log was observed. A reviewing model showed that this was weaker: any shard's page counted, the extension outlasted its cause, and such rereading had been a fault
+of the product before. The limits are restored. Both seeds are known issues, and still run as expected failures. A change that shifts the draws can make them pass without a fix.

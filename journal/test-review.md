@@ -441,4 +441,4 @@ It read the removed lines of most tests and checks, and ran nothing. It found th
 | With ACH files, the history check does not bound a payout's arrival for P4. | It stays, because a file leaves at its cut-off. |
 | Two limits in `BankBehaviorTest` grew, and `EmployerTest` lets a rerun under another employer pay once. | They stay, for the reasons above. |
 
-After that review, `PayFileCorrectionTest.paysOneOfTwoAdmittedCorrections` began to expect a finding and a confirmation before its second correction. No other model has read that change.
+After that review, `PayFileCorrectionTest.paysOneOfTwoAdmittedCorrections` began to expect a finding and a confirmation before its second correction. A second model found that as strict. It found the simulation's excuse of a gateway with a damaged store weaker, because it covers all of that process's pulls, and two tests of the file rail, which we strengthened.

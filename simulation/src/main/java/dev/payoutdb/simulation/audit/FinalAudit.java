@@ -28,27 +28,14 @@ public final class FinalAudit {
     private static final long WRITE_TIMEOUT_MS = 30_000;
     private static final long RETRY_INTERVAL_MS = 1_000;
 
-    /** After an outage, a shard finishes its running read of the bank's log, makes the required one, and waits for its peers' reads. */
-    private static final int LOG_READS_AFTER_OUTAGE = 3;
-
     private final SimulatedCluster cluster;
     private final Clients clients;
     private final Operator operator;
-
-    /** The time that a rate-limited bank needs for those reads. It is 0 unless a shard still made them at its deadline. */
-    private long logReadMs;
-
-    private long lastSnapshotPageAtMs = Long.MIN_VALUE;
 
     public FinalAudit(SimulatedCluster cluster, Clients clients, Operator operator) {
         this.cluster = cluster;
         this.clients = clients;
         this.operator = operator;
-        cluster.getNetwork().addSendObserver(packet -> {
-            if (packet.envelope().hasSnapshotPage()) {
-                lastSnapshotPageAtMs = getNowMs();
-            }
-        });
     }
 
     /** Verifies that every shard accepts a new payout, and that the bank receives it. */
@@ -62,7 +49,7 @@ public final class FinalAudit {
         String key;
         do {
             key = writeProbe(shard, deadlineMs);
-        } while (!awaitReceipt(shard, key, deadlineMs));
+        } while (!awaitReceipt(key, deadlineMs));
         return key;
     }
 
@@ -80,32 +67,20 @@ public final class FinalAudit {
             if (clients.getWrites().isAcknowledged(request.getIdempotencyKey())) {
                 return request.getIdempotencyKey();
             }
-            verify(
-                    getNowMs() < deadlineMs + logReadMs,
-                    "shard-refuses-writes",
-                    "shard=%s, for %s ms",
-                    shard,
-                    RECOVERY_TIMEOUT_MS);
+            verify(getNowMs() < deadlineMs, "shard-refuses-writes", "shard=%s, for %s ms", shard, RECOVERY_TIMEOUT_MS);
             cluster.runFor(RETRY_INTERVAL_MS / 10);
         }
     }
 
     /** Returns false if the payout went to a pull that a crashed gateway had left behind, which proves nothing. */
-    private boolean awaitReceipt(int shard, String key, long deadlineMs) {
+    private boolean awaitReceipt(String key, long deadlineMs) {
         PayoutModel payout = requireNonNull(cluster.getMonitor().findPayout(key));
         BooleanSupplier isReceived = () -> cluster.getBank().findReceipt(key) != null;
-        BooleanSupplier isFinished =
-                () -> isReceived.getAsBoolean() || cluster.hasGatewayCrashed(payout.getLastBatch());
-        if (!cluster.tryRunUntil(isFinished, deadlineMs + logReadMs - getNowMs())
-                && logReadMs == 0
-                && cluster.getPrimary(shard).listConditionCodes().contains("receipt_log_unread")) {
-            logReadMs = LOG_READS_AFTER_OUTAGE
-                    * cluster.getShards().size()
-                    * cluster.getBank().computeLogReadMs();
-            boolean _ = cluster.tryRunUntil(isFinished, deadlineMs + logReadMs - getNowMs());
-        }
         verify(
-                isFinished.getAsBoolean() && getNowMs() < deadlineMs + logReadMs,
+                cluster.tryRunUntil(
+                                () -> isReceived.getAsBoolean() || cluster.hasGatewayCrashed(payout.getLastBatch()),
+                                deadlineMs - getNowMs())
+                        && getNowMs() < deadlineMs,
                 "shard-does-not-pay",
                 "The bank lacks key=%s after %s ms",
                 key,
@@ -148,10 +123,7 @@ public final class FinalAudit {
                 verifyWitnessesReadmitted(shard);
                 return listing.orElseThrow();
             } catch (Violation violation) {
-                // With the smallest pages, a snapshot needs thousands of round trips between the regions.
-                boolean isCopying = violation.getCheckName().equals("replica-behind")
-                        && lastSnapshotPageAtMs >= getNowMs() - RETRY_INTERVAL_MS;
-                if (getNowMs() >= deadlineMs + (isCopying ? CONVERGENCE_TIMEOUT_MS : 0)) {
+                if (getNowMs() >= deadlineMs) {
                     throw violation;
                 }
                 cluster.getWorld().trace().write(Trace.Level.EVENTS, "not converged yet:", violation.getMessage());

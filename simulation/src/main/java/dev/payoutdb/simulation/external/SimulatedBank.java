@@ -692,12 +692,6 @@ public final class SimulatedBank {
         return faults;
     }
 
-    /** Returns how long the rate limit makes one read of the whole log take, with a probe for each page, or 0 without a limit. */
-    public long computeLogReadMs() {
-        int rate = limits.maxRequestsPerSecond();
-        return rate == 0 ? 0 : 2_000L * Math.ceilDiv(getReceipts().size(), pageSize) / rate;
-    }
-
     BankProvider.Limits getLimits() {
         return limits;
     }

@@ -49,7 +49,7 @@ abstract class ArchiveContract {
         try (Archive archive = new RailOptions(getOptions()).openArchive();
                 ExecutorService executor = Executors.newCachedThreadPool()) {
             new SegmentStore(archive).initializeLog("sftp://bank", new SystemEnvironment());
-            List<PayoutRequest> payouts = IntStream.range(0, 10)
+            List<PayoutRequest> payouts = IntStream.range(0, 40)
                     .mapToObj(index ->
                             RailFixture.createPayout("acme", "k" + index, 1).build())
                     .toList();
@@ -66,9 +66,12 @@ abstract class ArchiveContract {
                                     .map(PayoutRequest::getIdempotencyKey)
                                     .toList())
                             .stream()
-                            .map(Receipt::getReceiptId)
+                            .map(ArchiveContract::describeReceipt)
                             .toList();
-            assertThat(logged).hasSameSizeAs(payouts).doesNotHaveDuplicates();
+            assertThat(logged)
+                    .hasSameSizeAs(payouts)
+                    .map(text -> text.substring(0, text.indexOf(' ')))
+                    .doesNotHaveDuplicates();
             for (Future<Set<String>> result : results) {
                 assertThat(result.get()).containsExactlyInAnyOrderElementsOf(logged);
             }
@@ -79,12 +82,14 @@ abstract class ArchiveContract {
         RailLog log = openLog(archive);
         Set<String> references = new HashSet<>();
         for (PayoutRequest payout : payouts) {
-            references.add(log.submitPayouts(List.of(payout), () -> true)
-                    .orElseThrow()
-                    .getFirst()
-                    .getReceiptId());
+            references.add(describeReceipt(
+                    log.submitPayouts(List.of(payout), () -> true).orElseThrow().getFirst()));
         }
         return references;
+    }
+
+    private static String describeReceipt(Receipt receipt) {
+        return receipt.getReceiptId() + " " + receipt.getIdempotencyKey();
     }
 
     private static RailLog openLog(Archive archive) throws IOException {

@@ -94,13 +94,18 @@ class ReportTest extends RailScenario {
         "rejected,R24",
         "rejected,R24 ENTRY",
         "rejected,File already exists",
+        "rejected,DUPL",
         "rejected,AM05"
     })
     void declinesNothingThatTheBankMayStillPay(String status, String code) throws IOException {
         assertThat(importResults("1.csv", formatAcknowledgement(entries, status, "", "", code)))
                 .isEmpty();
 
-        assertThat(listProblems()).singleElement().asString().contains(" may ");
+        assertThat(listProblems())
+                .singleElement()
+                .asString()
+                .startsWith(status.equals("rejected") ? "bank_report_unusable" : "bank_file_unacknowledged")
+                .contains(" may ");
     }
 
     @ParameterizedTest
