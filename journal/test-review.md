@@ -23,7 +23,7 @@ have changed only with the promised behavior. It also settled the tests that wer
 | `ForcedScenario`, `OperatorRoutine`, `FailoverIT`, `OperatorCases`, `CancellationTest` | Resume after a forced sign-off | Changed behavior. `batch-before-lost-orders` checks the pause. |
 | `ReconciliationSourceTest` | Puts its uncertain payout into the gap | Changed behavior: older ones are not looked up. `EarlierOutcomeTest` covers them. |
 | `ForcedFailoverTest` | Lets the replies to a registration through | As strict. That message is new, and the survey is still held. |
-| The mock bank sends `Max-Receipt-Lag-Ms`, and simulated clusters have a bound of 1.5 s | | **Weaker** for one unchanged test. In `detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan`, the wait for the bound outlasted the late report, so the mutant `assumption-after-reports` passed every scripted test. That test now has a bound of 0, and catches it. |
+| The mock bank sends `Max-Receipt-Lag-Ms`, and simulated clusters have a bound of 1.5 s | | **Weaker** for one unchanged test. In `detectsRolledBackDisksByAFollowerThatReportsAfterTheReceiptScan`, the wait for the bound outlasted the late report, so the mutant `assumption-after-reports` passed every scripted test. That test now has a bound of 0, and catches it. |
 | `FailingBankTest`, `HealthIT`, `ProviderJsonTest`, `SessionTokenTest` | | Stricter or equal. |
 | `PayrollFileTest`, `AccessCases`, the format versions, and moved helpers | | As strict. `InstructionColumnTest` has the date with a two-digit year. |
 
@@ -96,9 +96,9 @@ It ran only the experiment below, and found no hidden bug.
 | Test or check | Verdict |
 |---|---|
 | `RestoreTest.losesATokenOfALaterEpochThatBothHistoriesUsed` | As strict. Operator actions reuse the lost epoch and positions as writes did, and it now asserts that the log has passed the token. |
-| `detectsOldDisksByAFollowerWhosePositionTheNewHistoryHasPassed` | As strict. It still asserts the reused epoch and the passed position. The follower is isolated during the added wait. |
+| `detectsRolledBackDisksByAFollowerWhosePositionTheNewHistoryHasPassed` | As strict. It still asserts the reused epoch and the passed position. The follower is isolated during the added wait. |
 | `keepsTheBlockerWhenTheFirstPrimaryDiesDuringItsScan` | Changed behavior: the repeated lost payout must now be refused. The blocker, the single receipt and the lost token are still asserted. As before, nothing asserts that the log has passed the token. |
-| `acceptsTheTokenOfAPayoutThatChangedBeforeOldDisksWereDetected` | As strict. A resolution changes the payout, and it asserts that the version is of the doubtful epoch. |
+| `acceptsTheTokenOfAPayoutThatChangedBeforeRolledBackDisksWereDetected` | As strict. A resolution changes the payout, and it asserts that the version is of the doubtful epoch. |
 | `stopsAReplacementThatWasAcceptedBeforeTheLostOneWasFound` | As strict in its two successors. One requires the refusal, and the other reaches the same conflict through two backups. |
 | These five together | They follow a real refusal of writes, which narrows the promise that a shard accepts payouts until its sign-off. **One path has lost their coverage:** the first start on data of 0.3.0 is exempt, and still accepts writes during the check. |
 | The deleted tests of `RestoreLimitsTest` | Stricter. `givesNoLostKeyToAnotherAccount` covers four placements, and none is expected to fail. |
@@ -108,7 +108,7 @@ It ran only the experiment below, and found no hidden bug.
 | `SessionTokenTest.staysCompact` | **Looser limits**, 560 and 6,000 characters instead of 400 and 4,500, for a changed format: each entry now has a fingerprint, and the test uses the largest. |
 | `WitnessReplacementTest.sealsNoReplacementAfterAPrimaryHasReturnedToTheReplacedWitness` | Changed behavior. Only an empty directory now rolls a move back, and the assertions are the same. |
 | `EnsembleFilesTest.reportsADeletedTransactionLog` | Its successor requires the stop, the return and a failover on real processes. It does not check the message. |
-| `RestoreTest.detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan`, `UpgradeIT`, `IncidentIT`, `UnexplainedReceiptTest`, `WitnessSpaceTest`, `RefusalTest`, `ReadPropertyTest` | Stricter than at `1c7300a6`. |
+| `RestoreTest.detectsRolledBackDisksByAFollowerThatReportsAfterTheReceiptScan`, `UpgradeIT`, `IncidentIT`, `UnexplainedReceiptTest`, `WitnessSpaceTest`, `RefusalTest`, `ReadPropertyTest` | Stricter than at `1c7300a6`. |
 | `BackupIT`, `SparseExportTest`, `ProviderJsonTest`, `RouterRequestTest`, `CheckAdapterCommandTest`, and the remaining cases, fixtures and helpers | Stricter or equal. |
 
 ### Old messages and a disk from before a restore
@@ -132,7 +132,7 @@ A model that had not written this change reviewed it. The audit still has one ex
 | A failed payout is owed although its chain has a paying conflict | Changed behavior, and as strict. The promise exempts only a payout that is replaced, written off or cancelled on request. The old check required that a possibly unpaid wage was not owed. |
 | A withheld key that is resolved as cancelled is not owed | The same answer as before, which the runbook states. The audit accepts the `unidentified` conflict at any index, and the nodes only as the first paying one. Where these differ the audit fails, so it hides nothing. |
 
-That model then added the mark that a replacement [inherits during a restore](bugs/repeated-reissue-forgets-too-late-wage.md). No seed had reached it. `LostOrdersTest.owesTheRepeatedReissueOfAWageThatWasPaidLateAndReturned` does,
+That model then added the mark that a replacement [inherits during a restore](bugs/repeated-reissue-forgets-too-late-wage.md). No seed had reached it. `LostActionsTest.owesTheRepeatedReissueOfAWageThatWasPaidLateAndReturned` does,
 and the earlier audit rejected the nodes' correct answer. The audit takes that period from its own model of the log, and still reads neither of the nodes' flags. The test's other cases require that the wage is not owed after the resume, or after a cancellation by key.
 
 ## `replay-point-too-high` and snapshots
@@ -166,7 +166,7 @@ A model that had written none of them read the test changes of `8ef269b9`, and t
 
 | Test | Verdict |
 |---|---|
-| `LostOrdersTest.stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` | As strict until the resume. Nothing covered a reissue without the replay after it, which [guessed a run](bugs/reissue-joins-guessed-run.md). That has a test now. |
+| `LostActionsTest.stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` | As strict until the resume. Nothing covered a reissue without the replay after it, which [guessed a run](bugs/reissue-joins-guessed-run.md). That has a test now. |
 | `WagePropertyTest` | Stricter: a reissue names no run, as in the product, so `findPayRunRefusal` no longer hides a missing countermand. Its new filter of empty run IDs loosens nothing, because the runs' owed totals must still equal the wage's. |
 | `ReceiptReadTest` | As strict. The three assertions only moved, with the same load and limits. |
 | `ApiServerTest` | As strict. The stream's assertion uses a helper, and the loop is a class of its own. |
@@ -231,7 +231,7 @@ the names of the old tests with the new cases, and read only those old tests tha
 | Lost check | What its loss hid | Now |
 |---|---|---|
 | A file without `--corrects` that has a too-late row's account and amount was refused | **A second payment.** The cluster compared such a file only by destination, so it admitted that row if every row had other bank numbers. Each new case kept a destination. | Fixed: an open cancelled run also collides by account. `PayFileCorrectionTest.findsAnOpenCancelledRunByTheAccount` |
-| `LostOrdersTest`: the expected failure for a lost reissue was replaced by a test whose correction has `replaces` | The old case still fails, and had left the known issues. | Both tests run, and the known issue is back. |
+| `LostActionsTest`: the expected failure for a lost reissue was replaced by a test whose correction has `replaces` | The old case still fails, and had left the known issues. | Both tests run, and the known issue is back. |
 | `BackupIT`: two expected failures became passing tests at a bank with origin tags | They still fail at any other bank, which is the default. Three related failures had kept their tests, and lost their known issues. | Both variants run, and all five are known issues again. |
 | `CancelledRunCheckTest`: `--corrects` of a run with `may_omit_payouts` | Nothing. The refusal and `--allow-missing-rows` had no test. | `IncompleteRunCorrectionTest` |
 | `CorrectedFileIT`: a too-late row while replication lags | Nothing. It went with `cancelled_run_keys`, but the home shard must still read current rows. | `refusesATooLateRowWhileTheFollowersLackItsPayment` |
@@ -359,7 +359,7 @@ Ten scenarios and one shared set-up gained `blockSecondPath()`. The model ran th
 | `AbandonedHistoryTest`, `WholeRecordTest` | With the old set-ups, the fork is deposed earlier, and the salvage finds the bodies earlier. The filters keep the states under test, and no assertion changed. |
 | `BankBehaviorTest` | One case has its deadline of 38 s again. The other builds its backlog with a pause: with a disconnection, 10 payouts are paid before the funds end, where the test needs fewer. |
 | `RefusalTest`, `RejectionTest`, `CancellationTest` | Changed behavior: a resume is followed by one lag bound. The first two allow exactly that, and `RejectionTest` also requires it. The third has a bound of 0, and still requires both outcomes of its race. |
-| `BackupIT`, `RestoreLimitsTest`, `FirstReadTest`, `PaymentHashTest`, `LostOrdersTest`, `ReplacementRulesTest` | Tests that were expected to fail now pass, or assert the safe answer of a limit below. |
+| `BackupIT`, `RestoreLimitsTest`, `FirstReadTest`, `PaymentHashTest`, `LostActionsTest`, `ReplacementRulesTest` | Tests that were expected to fail now pass, or assert the safe answer of a limit below. |
 | `IncompleteRunCorrectionTest` | Deleted with its option. `PayFileRecoveryTest` checks each row instead, also with other bank numbers and an expired claim. |
 | `SalvageTest` | Changed behavior: a node with an unsalvaged tail may become the primary. The same set-up still requires the salvage. |
 | `LargePayoutIT` | The heap doubled, and the gap grew by 75%. Its bodies still exceed the heap, by about 5% instead of 20%. |

@@ -12,4 +12,4 @@ The first version made every resolution wait too, which `RestoreTest` caught. Th
 
 **Cost.** Write-offs wait for the lag bound after a power cut too.
 
-**Test.** `LostOrdersTest.answersNoActionFromAnIncompleteHistory`.
+**Test.** `LostActionsTest.answersNoActionFromAnIncompleteHistory`.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Test.** `LostOrdersTest.returnsARebuiltReissueToAPayRunThatWasCancelledAfterTheLoss`.
+**Test.** `LostActionsTest.returnsARebuiltReissueToAPayRunThatWasCancelledAfterTheLoss`.

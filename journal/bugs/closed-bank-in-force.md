@@ -19,4 +19,4 @@ After a restore, `receipt_log_unread` appears only as the late warning of the pe
 
 **Cost.** None. No rule changed.
 
-**Test.** `ClosedBankTest`. `recoversWithoutTheLogOfTheBankThatWasInForceAtTheStop` is expected to fail.
+**Test.** `ClosedBankTest`. `recoversWithoutTheLogOfTheBankThatWasInEffectAtTheStop` is expected to fail.

@@ -13,4 +13,4 @@ Refusing the declaration was rejected, since it is needed just when coordinators
 
 **Cost.** The site's history shows such an entry twice.
 
-**Test.** `ConfigurationTest.keepsADeclarationInForceWhenAnEarlierWithdrawalWithAHigherVersionReturns`.
+**Test.** `ConfigurationTest.keepsADeclarationInEffectWhenAnEarlierWithdrawalWithAHigherVersionReturns`.

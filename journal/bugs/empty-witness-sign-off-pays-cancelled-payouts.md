@@ -6,8 +6,8 @@
 
 **Cause.** Only the sign-off of a forced ledger paused the outbox, although this ledger can lack orders too.
 
-**Fix.** `Ledger.mayHaveLostOrders` decides both that a ledger needs an operator, and that its sign-off pauses the outbox.
+**Fix.** `Ledger.mayHaveLostActions` decides both that a ledger needs an operator, and that its sign-off pauses the outbox.
 
 **Cost.** One more command after a seal that needed an empty witness.
 
-**Test.** `LostOrdersTest.holdsPayoutsAfterTheSignOffOfASealThatNeededAnEmptyWitness`.
+**Test.** `LostActionsTest.holdsPayoutsAfterTheSignOffOfASealThatNeededAnEmptyWitness`.

@@ -7,7 +7,7 @@ number again on the abandoned witnesses, found the bank's receipts, and jumped t
 
 **Cause.** Only the coordinators stored which witness group a shard uses. Without a record, a node took the initial group, which had never heard of the forced epoch.
 
-**Fix.** `Survey` also asks the other witness groups when the record is in doubt, and follows one that has a later forced epoch.
+**Fix.** `WitnessStatusPoller` also asks the other witness groups when the record is in doubt, and follows one that has a later forced epoch.
 
 | Doubt | Silent groups |
 |---|---|

@@ -12,4 +12,4 @@ An orderly stop looked like a way to skip the wait. It proves nothing, because c
 
 **Cost.** After a power cut, payments resume 5 minutes later, unless the bank states a lower bound. Each shard reads the last page at least twice.
 
-**Test.** `ReceiptLagTest.detectsOldDisksByAReceiptThatAppearsLate`. `waitsForNoLagBoundInANewClusterOrAnOrdinaryFailover` guards the other direction.
+**Test.** `ReceiptLagTest.detectsRolledBackDisksByAReceiptThatAppearsLate`. `waitsForNoLagBoundInANewClusterOrAnOrdinaryFailover` guards the other direction.

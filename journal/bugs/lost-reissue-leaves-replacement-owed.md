@@ -11,4 +11,4 @@ The operator repeated the cancellation first, so the reissue was refused, and th
 
 **Why it is open.** Accepting the late reissue as stopped would also accept a first reissue of a too-late row. The corrected file has left that wage out, so nobody would pay it. We did not build that.
 
-**Tests.** `LostOrdersTest.owesNoWageWhoseReissueIsRepeatedAfterItsPayRunsCancellation` is expected to fail. The two tests before it show what works.
+**Tests.** `LostActionsTest.owesNoWageWhoseReissueIsRepeatedAfterItsPayRunsCancellation` is expected to fail. The two tests before it show what works.

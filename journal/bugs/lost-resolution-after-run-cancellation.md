@@ -12,4 +12,4 @@
 
 **Cost.** Until the resume, `stopped` is not final, and a dry run does not check a stopped payout.
 
-**Test.** `LostOrdersTest.resolvesAStoppedPayoutOnlyIfItWasStoppedAfterTheLoss`.
+**Test.** `LostActionsTest.resolvesAStoppedPayoutOnlyIfItWasStoppedAfterTheLoss`.

@@ -12,4 +12,4 @@
 
 **Cost.** As for a lost cancellation, no record or receipt shows the order, so an operator must repeat it. In that period a dry run does not check a pending payout's version.
 
-**Test.** `LostOrdersTest.acceptsALostResolutionOnlyUntilTheResume`.
+**Test.** `LostActionsTest.acceptsALostResolutionOnlyUntilTheResume`.

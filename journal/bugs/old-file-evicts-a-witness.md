@@ -12,4 +12,4 @@ The stale primary commits on the other two, and the successor stays a member. Th
 
 **Cost.** A move that is rolled back needs a restart of the old witness. A renamed witness is used only after the other two have committed its name.
 
-**Tests.** `WitnessReplacementTest.keepsTheReplacementInUseWhileAPrimaryHasTheOldFile` and `keepsTheNameInForceAlthoughTheReplacedWitnessHasRestarted`.
+**Tests.** `WitnessReplacementTest.keepsTheReplacementInUseWhileAPrimaryHasTheOldFile` and `keepsTheNameInEffectAlthoughTheReplacedWitnessHasRestarted`.

@@ -19,7 +19,7 @@ On real processes, the witnesses' current disks then kept all 20 payouts.
 - A replica with the longer, abandoned history of a [reused epoch](reused-epoch-passes-as-current.md) blocked four current nodes after a power cut. The advised forced failover chose that replica, and lost 20 of 20 payouts.
 - With old coordinators, the advised forced failover took an epoch number of the lost history, and a lost session got 404 instead of `token_lost`. The restore that used to start jumps the epoch.
 
-`RestoreTest.detectsOldDisksByAFollowerThatKeptItsOwn` had failed under that version, and was wrongly adapted to it. It is unchanged again.
+`RestoreTest.detectsRolledBackDisksByAFollowerThatKeptItsOwn` had failed under that version, and was wrongly adapted to it. It is unchanged again.
 A report now counts only if its history does not conflict with the candidate's, and its epoch is one that the coordinators, the witnesses or the candidate know.
 
 **A regression that remains.** The next tester interrupted a candidacy with a second power cut, so that the coordinators knew the abandoned history's epoch number. The shard was blocked again,

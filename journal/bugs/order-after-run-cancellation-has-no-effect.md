@@ -14,4 +14,4 @@ At first it still counted one that the shard refused with 409 as done. Both plac
 
 **Cost.** Such a row needs an operator's decision before the corrected file. The change is part of `rules_version` 5.
 
-**Tests.** `LostOrdersTest.keepsACancellationByKeyInEitherOrderWithThatOfItsPayRun` and `BackupIT.recordsALostResolutionAsCancelledAfterTheCancellationOfItsRun`. `LostResolutionIT` covers the refusal.
+**Tests.** `LostActionsTest.keepsACancellationByKeyInEitherOrderWithThatOfItsPayRun` and `BackupIT.recordsALostResolutionAsCancelledAfterTheCancellationOfItsRun`. `LostResolutionIT` covers the refusal.

@@ -16,4 +16,4 @@ The refusal names a way out: without `--corrects`, too-late rows are still refus
 
 **Cost.** None.
 
-**Tests.** `LostOrdersTest.countsARebuiltReplacementAsUnclaimedUnlessItIsAReissue`, and `BackupIT.doesNotFlagARunThatTheBackupHasWhole`, which passes with [origin tags](../origin-tags.md).
+**Tests.** `LostActionsTest.countsARebuiltReplacementAsUnclaimedUnlessItIsAReissue`, and `BackupIT.doesNotFlagARunThatTheBackupHasWhole`, which passes with [origin tags](../origin-tags.md).

@@ -13,4 +13,4 @@ would escape the repeated cancellation of its run. So its successors still take 
 
 **Cost.** The original's run is not fully paid until the file with `replaces` is paid again, as the procedure asks. If that run is cancelled, a failed rebuilt replacement without a run is not reissued, and needs a new key with `replaces`.
 
-**Tests.** `LostOrdersTest.returnsARebuiltReplacementToItsOwnPayRun` and `stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun`.
+**Tests.** `LostActionsTest.returnsARebuiltReplacementToItsOwnPayRun` and `stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun`.

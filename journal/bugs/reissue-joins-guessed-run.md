@@ -12,4 +12,4 @@ The first fix refused it only until the resume, so the run was still guessed if 
 
 **Cost.** One more round of repetitions. Without the lost request, the wage needs a new key with `replaces` and a `pay_run_id`.
 
-**Tests.** `LostOrdersTest.reissuesARebuiltReplacementOnlyInItsOwnPayRun` and `guessesNoPayRunForAReissueAfterTheResume`. `stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` now expects the refusal first, and then the same result as before.
+**Tests.** `LostActionsTest.reissuesARebuiltReplacementOnlyInItsOwnPayRun` and `guessesNoPayRunForAReissueAfterTheResume`. `stopsTheReissueOfARebuiltReplacementWithItsOriginalsPayRun` now expects the refusal first, and then the same result as before.

@@ -13,4 +13,4 @@ After a restore, the repeated reissue was accepted without a run, and paid the w
 
 **Cost.** A client without pay runs must also replay a rebuilt replacement before it replaces that, or name a run.
 
-**Tests.** `LostOrdersTest.requiresTheReplayOfARebuiltReplacementThatFollowedThePayRunsCancellation`. `reissuesARebuiltReissueOfAPayoutWithoutAPayRun` guards against a wider refusal, and passed before the fix too.
+**Tests.** `LostActionsTest.requiresTheReplayOfARebuiltReplacementThatFollowedThePayRunsCancellation`. `reissuesARebuiltReissueOfAPayoutWithoutAPayRun` guards against a wider refusal, and passed before the fix too.

@@ -13,4 +13,4 @@ The comparison uses the ledger that rebuilt the payout, so a cancellation that w
 
 **Cost.** One optional field, and one scan of the action log at the upgrade.
 
-**Tests.** `LostOrdersTest.reissuesARebuiltReplacementThatFollowedThePayRunsCancellation`. `WagePropertyTest` now also has replacements without a run.
+**Tests.** `LostActionsTest.reissuesARebuiltReplacementThatFollowedThePayRunsCancellation`. `WagePropertyTest` now also has replacements without a run.

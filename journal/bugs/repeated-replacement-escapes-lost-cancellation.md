@@ -13,4 +13,4 @@ The first fix applied only from the sign-off on. A second model repeated both or
 
 **Cost.** The refusal also applies if the cancellation preceded the backup.
 
-**Test.** `LostOrdersTest.requiresThePayRunOfAReplacementThatMayHavePrecededALostCancellation`.
+**Test.** `LostActionsTest.requiresThePayRunOfAReplacementThatMayHavePrecededALostCancellation`.

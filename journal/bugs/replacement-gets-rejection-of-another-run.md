@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LostOrdersTest.acceptsAReplacementThatItsBatchFirstSubmitsInACancelledPayRun`.
+**Test.** `LostActionsTest.acceptsAReplacementThatItsBatchFirstSubmitsInACancelledPayRun`.

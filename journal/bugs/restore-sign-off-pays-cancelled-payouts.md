@@ -19,4 +19,4 @@
 
 **Cost.** One more command after each restore or forced failover. The product cannot check that the orders were repeated.
 
-**Test.** `LostOrdersTest`, and `BackupIT`. The simulation's log model rejects a batch between such a sign-off and a resume.
+**Test.** `LostActionsTest`, and `BackupIT`. The simulation's log model rejects a batch between such a sign-off and a resume.

@@ -13,4 +13,4 @@ The same code had the opposite fault. A failover before the detection starts a f
 
 **Cost.** A session that wrote between such a failover and the detection gets `token_lost` too.
 
-**Test.** `RestoreTest.acceptsTheTokenOfAPayoutThatChangedBeforeOldDisksWereDetected` and `losesATokenOfALaterEpochThatBothHistoriesUsed`.
+**Test.** `RestoreTest.acceptsTheTokenOfAPayoutThatChangedBeforeRolledBackDisksWereDetected` and `losesATokenOfALaterEpochThatBothHistoriesUsed`.

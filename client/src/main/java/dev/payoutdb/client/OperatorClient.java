@@ -71,7 +71,7 @@ public final class OperatorClient {
                 new ApiRequest(ApiRequest.Kind.READ, "/v1/upgrade", null), new SessionTokens(), Upgrade.class);
     }
 
-    /** Puts {@code clusterVersion} in force, which every process must support. The earlier release can then no longer start. */
+    /** Puts {@code clusterVersion} in effect, which every process must support. The earlier release can then no longer start. */
     public Upgrade finalizeUpgrade(int clusterVersion, String reason) {
         return postBody(
                 "/v1/upgrade/finalize", Map.of("cluster_version", clusterVersion, "reason", reason), Upgrade.class);
@@ -535,7 +535,7 @@ public final class OperatorClient {
         return postBody(path, Map.of("reason", reason, "expected_version", version), type);
     }
 
-    /** Lets the witnesses' {@code value} of {@code field} replace the one that was in force before a forced failover or a restore. */
+    /** Lets the witnesses' {@code value} of {@code field} replace the one that was in effect before a forced failover or a restore. */
     public ConfirmedValue confirmConfiguration(int shard, String field, String value, String reason) {
         return postBody(
                 "/v1/shards/" + shard + "/configuration/confirm",

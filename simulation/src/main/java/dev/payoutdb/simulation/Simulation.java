@@ -88,7 +88,7 @@ public final class Simulation {
         RESTORE,
         /** Every disk is replaced by a cold copy, and nobody tells the cluster. */
         UNDECLARED_RESTORE,
-        /** Old disks are put back while nothing is sent, and some stopped nodes return with the lost history. */
+        /** Rolled-back disks are put back while nothing is sent, and some stopped nodes return with the lost history. */
         UNDETECTED_ROLLBACK;
 
         public static Mode forSeed(long seed) {
@@ -297,7 +297,7 @@ public final class Simulation {
         runLostHistory();
         faults.savePreRestoreDisks();
         ShardBackup.restoreCluster(cluster, backups);
-        faults.forgetOldDisks();
+        faults.forgetRolledBackDisks();
         faults.getBudget().recordLoss(cluster.getMachines());
         cluster.healAll();
         cluster.runUntil(

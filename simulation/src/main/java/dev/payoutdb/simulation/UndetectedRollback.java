@@ -30,7 +30,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /**
- * Puts back old disks on every machine except a few stopped nodes, which return. The outboxes are paused meanwhile, so no receipt
+ * Puts back rolled-back disks on every machine except a few stopped nodes, which return. The outboxes are paused meanwhile, so no receipt
  * reveals the rollback, and the shards use the lost epoch numbers again.
  */
 final class UndetectedRollback {
@@ -120,7 +120,7 @@ final class UndetectedRollback {
             returnNodesLater(spared);
         }
         isInLostHistory = false;
-        faults.forgetOldDisks();
+        faults.forgetRolledBackDisks();
         steps.runFaultPhase().accept(random.nextLong(MAX_FAULT_PHASE_MS));
         readsLostWrites = false;
         // A fork that returns while a seal's assumption is open starts a restore.
@@ -135,7 +135,7 @@ final class UndetectedRollback {
         List<Machine> spared = new ArrayList<>();
         for (int shard : cluster.getShards()) {
             List<Machine> nodes = new ArrayList<>(cluster.getNodes(shard));
-            // The primary stops with the copy, which fixes the committed position of the old disks.
+            // The primary stops with the copy, which fixes the committed position of the rolled-back disks.
             nodes.remove(cluster.getPrimary(shard));
             Collections.shuffle(nodes, random);
             spared.addAll(nodes.subList(0, random.nextInt(Math.min(2, nodes.size() - 1) + 1)));
@@ -153,9 +153,9 @@ final class UndetectedRollback {
                         "shard=%s does not reach outbox_paused=%s",
                         shard,
                         paused);
-                // The pause after a forced ledger's sign-off ends only once the lost orders are repeated.
+                // The pause after a forced ledger's sign-off ends only once the lost operator actions are repeated.
                 if (cluster.getModel(shard).areLedgersSignedOff()
-                        && !cluster.getModel(shard).awaitsLostOrders()) {
+                        && !cluster.getModel(shard).awaitsLostActions()) {
                     operator.setOutboxPaused(shard, paused);
                 }
                 cluster.runFor(SETTLING_MS);
@@ -220,7 +220,7 @@ final class UndetectedRollback {
         cluster.runFor(random.drawLogUniform(500, 3_000));
     }
 
-    /** The spared nodes continue the old disks' history. So no older node may be promoted, and a forced failover keeps their records. */
+    /** The spared nodes continue the rolled-back disks' history. So no older node may be promoted, and a forced failover keeps their records. */
     private void returnNodesAtOnce() {
         cluster.getWorld().trace().recordEvent("fault.rollback-with-descendants");
         List<Long> epochs = listEpochs();

@@ -7,7 +7,7 @@ import dev.payoutdb.cli.support.Terminal;
 import dev.payoutdb.core.proto.BackupId;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.config.TopologyFile;
-import dev.payoutdb.server.process.Formatter;
+import dev.payoutdb.server.process.DataDirectoryInitializer;
 import dev.payoutdb.server.process.Restorer;
 import dev.payoutdb.testbed.cluster.ClusterDirectory;
 import java.io.IOException;
@@ -95,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Tasks.runAll(targets, BackupCommand.THREAD_COUNT, target -> {
                     Integer shard = topology.getProcess(target.name()).shard();
                     if (shard == null) {
-                        Formatter.format(topologyPath, target.name(), target.dataDirectory(), true);
+                        DataDirectoryInitializer.format(topologyPath, target.name(), target.dataDirectory(), true);
                         if (topology.getProcess(target.name()).kind() == ProcessKind.COORDINATOR) {
                             Restorer.restoreRevocations(
                                     topology, target.name(), target.dataDirectory(), manifest.revokedTokenSha256());

@@ -1,6 +1,6 @@
 package dev.payoutdb.cli.deployment;
 
-import dev.payoutdb.server.process.Formatter;
+import dev.payoutdb.server.process.DataDirectoryInitializer;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,7 @@ public final class FormatCommand implements Runnable {
 
     @Override
     public void run() {
-        Formatter.format(topology.getPath(), name, dataDirectory);
+        DataDirectoryInitializer.format(topology.getPath(), name, dataDirectory);
         spec.commandLine()
                 .getOut()
                 .printf("Formatted %s for %s.%n", dataDirectory, name)

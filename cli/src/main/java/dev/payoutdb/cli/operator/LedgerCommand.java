@@ -324,7 +324,7 @@ public final class LedgerCommand {
                             .formatted(LedgerView.describeSignOff(ledger), Text.formatCount(ledger.countEntries())));
             if (exitCode == ExitCodes.OK
                     && ledgers.stream().anyMatch(ledger -> !ledger.complete() && !ledger.signedOff())) {
-                terminal.printNote(LedgerView.LOST_ORDERS_STEP);
+                terminal.printNote(LedgerView.LOST_ACTIONS_STEP);
             }
             return exitCode;
         }

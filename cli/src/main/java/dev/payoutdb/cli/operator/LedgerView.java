@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints gap ledgers. */
 final class LedgerView {
-    static final String LOST_ORDERS_STEP =
+    static final String LOST_ACTIONS_STEP =
             "Next: run the later payrolls again, and repeat every cancellation, resolution, write-off, reissue and token revocation of that time,"
                     + " all in their original order."
                     + " The outbox stays paused until you state with a resume that you have.";
@@ -83,7 +83,7 @@ final class LedgerView {
                             : "%d of %d open ledgers can be signed off already.".formatted(readyCount, open.size()));
         }
         if (ledgers.stream().anyMatch(GapLedger::awaitsResume)) {
-            terminal.printLine(LOST_ORDERS_STEP);
+            terminal.printLine(LOST_ACTIONS_STEP);
         }
         if (totals.stream().anyMatch(LedgerView::awaitsResubmission)) {
             terminal.printLine(

@@ -61,7 +61,7 @@ final class ResolveCommand extends OperatorCommand {
     /** The payouts to close, by their new state and then by currency. */
     private final Map<PayoutState, Map<String, Sum>> plannedSums = new TreeMap<>();
 
-    private final Map<Integer, Boolean> awaitsLostOrdersByShard = new TreeMap<>();
+    private final Map<Integer, Boolean> awaitsLostActionsByShard = new TreeMap<>();
 
     private long answerCount;
     private long failedCount;
@@ -163,8 +163,8 @@ final class ResolveCommand extends OperatorCommand {
         }
     }
 
-    private synchronized boolean awaitsLostOrders(OperatorClient operator, int shard) {
-        return awaitsLostOrdersByShard.computeIfAbsent(
+    private synchronized boolean awaitsLostActions(OperatorClient operator, int shard) {
+        return awaitsLostActionsByShard.computeIfAbsent(
                 shard, _ -> operator.listLedgers(shard).stream().anyMatch(GapLedger::awaitsResume));
     }
 
@@ -189,7 +189,7 @@ final class ResolveCommand extends OperatorCommand {
                         || answer.expectedVersion() == payout.version()
                         || (payout.state() != PayoutState.UNCERTAIN
                                 && !payout.overdue()
-                                && awaitsLostOrders(operator, payout.commit().shard()))
+                                && awaitsLostActions(operator, payout.commit().shard()))
                 ? ""
                 : "The payout has changed since the export. Export it again, and check the bank's answer.";
     }

@@ -35,7 +35,7 @@ public final class EpochStarts {
                 };
     }
 
-    /** Returns whether the seal of {@code start} relied on witnesses that may have had old disks. */
+    /** Returns whether the seal of {@code start} relied on witnesses that may have had rolled-back disks. */
     public static boolean assumesCurrentWitnesses(EpochStartOrBuilder start) {
         return start.getAssumption() == SealAssumption.RESTARTED_WITNESSES
                 || start.getAssumption() == SealAssumption.EMPTY_WITNESS;

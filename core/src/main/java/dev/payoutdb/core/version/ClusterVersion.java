@@ -48,7 +48,7 @@ public final class ClusterVersion {
     }
 
     /** Returns the version that the sender of {@code announcement} writes. */
-    public static int getVersionInForce(VersionAnnouncement announcement) {
+    public static int getVersionInEffect(VersionAnnouncement announcement) {
         return Math.max(announcement.getFinalized(), announcement.getOldestSupported());
     }
 
@@ -56,8 +56,8 @@ public final class ClusterVersion {
         return new VersionRange(announcement.getOldestSupported(), announcement.getNewestSupported());
     }
 
-    public int getVersionInForce() {
-        return getVersionInForce(announcement);
+    public int getVersionInEffect() {
+        return getVersionInEffect(announcement);
     }
 
     public VersionRange getSupported() {
@@ -85,8 +85,8 @@ public final class ClusterVersion {
             return hasAcceptedPeer ? Verdict.REFUSE : Verdict.EXIT;
         }
         VersionAnnouncement own = announcement;
-        int ownVersion = Math.max(getVersionInForce(own), finalized);
-        int peerVersion = Math.max(getVersionInForce(peer), own.getFinalized());
+        int ownVersion = Math.max(getVersionInEffect(own), finalized);
+        int peerVersion = Math.max(getVersionInEffect(peer), own.getFinalized());
         if (ownVersion != peerVersion || peerVersion > peer.getNewestSupported()) {
             return Verdict.REFUSE;
         }

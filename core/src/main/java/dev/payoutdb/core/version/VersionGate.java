@@ -18,8 +18,8 @@ public enum VersionGate {
         return version;
     }
 
-    /** {@code versionInForce} is the shard's applied rules version for records and rows, and otherwise the cluster version. */
-    public boolean isOpen(int versionInForce) {
-        return versionInForce >= version;
+    /** {@code versionInEffect} is the shard's applied rules version for records and rows, and otherwise the cluster version. */
+    public boolean isOpen(int versionInEffect) {
+        return versionInEffect >= version;
     }
 }

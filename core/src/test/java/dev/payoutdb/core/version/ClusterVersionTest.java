@@ -43,7 +43,7 @@ class ClusterVersionTest {
                         createVersion(peerOldest, peerNewest, peerFinalized).getAnnouncement()))
                 .as(description)
                 .isEqualTo(expectedVerdict);
-        assertThat(version.getVersionInForce()).isEqualTo(expectedVersion);
+        assertThat(version.getVersionInEffect()).isEqualTo(expectedVersion);
     }
 
     @Test
@@ -65,7 +65,7 @@ class ClusterVersionTest {
         version.finalizeVersion(6);
 
         assertThat(storedVersions).containsExactly(7);
-        assertThat(version.getVersionInForce()).isEqualTo(7);
+        assertThat(version.getVersionInEffect()).isEqualTo(7);
     }
 
     @Test
@@ -75,7 +75,7 @@ class ClusterVersionTest {
         });
 
         assertThatThrownBy(() -> version.finalizeVersion(7)).hasMessage("The disk is full");
-        assertThat(version.getVersionInForce()).isEqualTo(6);
+        assertThat(version.getVersionInEffect()).isEqualTo(6);
     }
 
     private ClusterVersion createVersion(int oldest, int newest, int finalized) {

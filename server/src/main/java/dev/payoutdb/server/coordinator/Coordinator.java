@@ -243,7 +243,7 @@ public final class Coordinator {
     }
 
     /**
-     * Returns {@code stored} with the newest known record of each site. A quorum of a member with an old disk and one that
+     * Returns {@code stored} with the newest known record of each site. A quorum of a member with a rolled-back disk and one that
      * was down has forgotten acknowledged declarations, so those are stored again.
      */
     private CoordinatorReply mergeSites(CoordinatorReply stored) {

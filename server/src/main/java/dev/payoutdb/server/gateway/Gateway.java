@@ -273,7 +273,7 @@ public final class Gateway {
                 request.getShard(),
                 request.getConfigurationQuery().getProvider(),
                 request.getConfigurationQuery().getIsLogOrderProven());
-        channels.setProviderInForce(
+        channels.setProviderInEffect(
                 request.getShard(), request.getConfigurationQuery().getProvider());
         ConfigurationReport.Builder report = AgreedFields.createReport(environment.getTopology(), request.getShard())
                 .clearFields()

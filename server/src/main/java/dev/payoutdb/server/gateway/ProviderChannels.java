@@ -20,7 +20,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
- * Keeps one {@link ProviderChannel} for each open adapter, and assigns each shard to the provider that it has in force.
+ * Keeps one {@link ProviderChannel} for each open adapter, and assigns each shard to the provider that it has in effect.
  * Shards change their provider independently, so two channels can send at the same time.
  */
 final class ProviderChannels {
@@ -31,7 +31,7 @@ final class ProviderChannels {
     /** Channels whose adapter was replaced or removed, until their submissions have ended. */
     private final List<ProviderChannel> drainingChannels = new ArrayList<>();
     /** By shard, as its primary last stated it. */
-    private final Map<Integer, String> providersInForce = new HashMap<>();
+    private final Map<Integer, String> providersInEffect = new HashMap<>();
 
     private String defaultProviderId = "";
 
@@ -76,7 +76,7 @@ final class ProviderChannels {
             }
         }
         for (int shard = 0; shard < pullers.size(); shard++) {
-            String inForce = providersInForce.getOrDefault(shard, "");
+            String inForce = providersInEffect.getOrDefault(shard, "");
             pullers.get(shard).setProviderId(channels.containsKey(inForce) ? inForce : defaultProviderId);
         }
     }
@@ -120,8 +120,8 @@ final class ProviderChannels {
         drainingChannels.forEach(channel -> channel.getConditions().reportSlowRequests(sink));
     }
 
-    void setProviderInForce(int shard, String providerId) {
-        providersInForce.put(shard, providerId);
+    void setProviderInEffect(int shard, String providerId) {
+        providersInEffect.put(shard, providerId);
         source.recordUse(providerId);
     }
 

@@ -19,7 +19,7 @@ public interface ProviderSource {
         return Optional.empty();
     }
 
-    /** Notes that a shard has {@code providerId} in force, or reads its receipts. */
+    /** Notes that a shard has {@code providerId} in effect, or reads its receipts. */
     default void recordUse(String providerId) {}
 
     /** Closes an adapter that {@link #getProviders} no longer returns, and that has no submission in flight. */

@@ -564,7 +564,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 .addAllConflicts(state.listFirstConflicts())
                 .addAllOwedTotals(state.getOwedTotals())
                 .setOutboxPaused(header.getOutboxPaused())
-                .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders())
+                .setAwaitsLostActions(state.getLedgers().awaitsLostActions())
                 .setAwaitsFirstRead(state.getLedgers().awaitsFirstRead())
                 .setDelayedPayoutCount(outbox.countDelayedPayouts())
                 .setDelayedUncertainCount(outbox.countDelayedUncertainPayouts())

@@ -7,7 +7,7 @@ import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.StateListener;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,7 +53,7 @@ final class StatusPublisher implements StateListener {
                 && status.hasPrimaryStatus()
                 && primary != null
                 && primary.isCommitting()) {
-            LedgerBook ledgers = context.getState().getLedgers();
+            LedgerTable ledgers = context.getState().getLedgers();
             reply.getNodeStatusBuilder()
                     .setHistory(ledgers.describeHistory(status.getApplied()))
                     .setLastAssumedEpoch(ledgers.getLastAssumedEpoch());

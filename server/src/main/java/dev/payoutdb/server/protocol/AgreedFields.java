@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * Converts between a topology and the fields of it on which a promise depends. Witnesses vote on these one by one, and a
- * shard's log holds the values in force.
+ * shard's log holds the committed values.
  */
 public final class AgreedFields {
     public static final String PROVIDER = "provider";

@@ -227,7 +227,7 @@ public final class RecordReplica implements Network.Receiver {
     }
 
     /**
-     * A quorum with an old disk numbers its entry from a shorter history, so the older entry of {@code other} can have a higher
+     * A quorum with a rolled-back disk numbers its entry from a shorter history, so the older entry of {@code other} can have a higher
      * version. If neither was made in the knowledge of the other, the later one is repeated with the next version.
      */
     private static Optional<DeclareSite> renumberIfOvertaken(DeclareSite siteRecord, DeclareSite other) {

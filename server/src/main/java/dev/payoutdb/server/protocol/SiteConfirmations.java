@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * Decides whether a coordinator's record of a site can lack an acknowledged withdrawal. A withdrawal is acknowledged once both of
- * the site's {@linkplain #listHolders holders} have stored it, so one old disk among them leaves a copy. See journal/cluster-records.md.
+ * the site's {@linkplain #listHolders holders} have stored it, so one rolled-back disk among them leaves a copy. See journal/cluster-records.md.
  */
 public final class SiteConfirmations {
     private final Environment environment;

@@ -49,7 +49,7 @@ final class FutureTokenCheck {
         }
     }
 
-    /** An epoch that the shard lacks may be one that old disks have lost. */
+    /** An epoch that the shard lacks may be one that rolled-back disks have lost. */
     private RouterError explainAbsence(ShardToken token) {
         long ledgerEpoch = token.points().stream()
                 .mapToLong(directory.getHistory(token.shard())::findLosingEpoch)

@@ -40,7 +40,7 @@ final class KnownHistory {
         return ancestry == Ancestry.ANCESTOR || ancestry == Ancestry.DESCENDANT;
     }
 
-    /** Returns the epoch whose old disks lost a token's {@code entry}, or 0. The shard must be proven to lack the entry. */
+    /** Returns the epoch whose rolled-back disks lost a token's {@code entry}, or 0. The shard must be proven to lack the entry. */
     long findLosingEpoch(LogPoint entry) {
         return entry.getEpochId() != Epoch.NO_ID
                         && !contains(entry)

@@ -38,7 +38,7 @@ public final class VersionGuard {
             refusalsByProcessName.remove(processName);
             return Optional.empty();
         }
-        int peerVersion = ClusterVersion.getVersionInForce(announcement);
+        int peerVersion = ClusterVersion.getVersionInEffect(announcement);
         if (verdict == ClusterVersion.Verdict.EXIT) {
             exitHandler.accept(
                     "%s has finalized cluster_version=%d, and this release supports only version %s. Install the release that the cluster runs."
@@ -49,7 +49,7 @@ public final class VersionGuard {
                         .formatted(
                                 peerVersion,
                                 ClusterVersion.getSupported(announcement),
-                                clusterVersion.getVersionInForce());
+                                clusterVersion.getVersionInEffect());
         refusalsByProcessName.put(processName, new Refusal(message, System.nanoTime()));
         return Optional.of(message);
     }

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes one shard's evidence of old disks to the primaries of the others. They share this witness's journal, so they were
+ * Passes one shard's evidence of rolled-back disks to the primaries of the others. They share this witness's journal, so they were
  * rolled back too, and may have no evidence of their own. See journal/epoch-ids.md.
  */
 final class MissingRecords {

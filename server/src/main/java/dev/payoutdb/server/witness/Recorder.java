@@ -22,7 +22,7 @@ import java.util.function.LongSupplier;
  * Records which pulls a gateway was permitted to write, so that the others can be attested after the gateway's death.
  * See journal/write-grants.md.
  *
- * <p>Its tables are in memory only, because a table from an old disk would deny a grant that it had given. Each table
+ * <p>Its tables are in memory only, because a table from a rolled-back disk would deny a grant that it had given. Each table
  * serves one gateway incarnation and has a random incarnation of its own, which pulls name. So a table that was evicted,
  * or lost in a restart, is never mistaken for an empty one.
  */

@@ -65,7 +65,7 @@ final class WitnessShard {
 
     private long locationHash;
 
-    /** The last grant that this process has accepted. The promise may instead be from an old disk, its own or a peer's. */
+    /** The last grant that this process has accepted. The promise may instead be from a rolled-back disk, its own or a peer's. */
     private EpochGrant acceptedGrant = EpochGrant.getDefaultInstance();
 
     /** Whether a primary has sent a record that contradicts the trimmed ones, so that they are of an abandoned history. */
@@ -150,7 +150,7 @@ final class WitnessShard {
 
     /**
      * Returns whether another process has this witness's entry. A restarted one knows that if its store was in use, and the
-     * member of its name has another store at another location. At the same location, it is that member with an old disk.
+     * member of its name has another store at another location. At the same location, it is that member with a rolled-back disk.
      */
     private boolean isReplaced() {
         WitnessMetadata metadata = storage.getMetadata();

@@ -65,8 +65,8 @@ class DataDirectoryTest {
     void formatsOnlyOnce(@TempDir Path configDirectory) {
         Path topologyPath = configDirectory.resolve("topology.json");
         topology.write(topologyPath);
-        Formatter.format(topologyPath, "witness-east", path);
-        assertThatThrownBy(() -> Formatter.format(topologyPath, "witness-east", path))
+        DataDirectoryInitializer.format(topologyPath, "witness-east", path);
+        assertThatThrownBy(() -> DataDirectoryInitializer.format(topologyPath, "witness-east", path))
                 .hasMessageContaining("not empty");
     }
 

@@ -71,7 +71,7 @@ class ServerProcessTest {
 
     @Test
     void startsWithADamagedJournalAndNamesTheFile() throws Exception {
-        Formatter.format(directory.resolve("topology.json"), NAME, directory.resolve("data"));
+        DataDirectoryInitializer.format(directory.resolve("topology.json"), NAME, directory.resolve("data"));
         try (Stream<Path> files = Files.list(directory.resolve("data/store/log"))) {
             for (Path file : files.toList()) {
                 byte[] content = Files.readAllBytes(file);

@@ -20,7 +20,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.JsonValues;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +56,7 @@ class EncodedPayoutTest {
             assertThat(json.at("/destination/routing_number").textValue()).isEqualTo(destination.getRoutingNumber());
             assertThat(json.at("/destination/holder_name").textValue()).isEqualTo(destination.getHolderName());
             assertThat(json.at("/destination/account_number").textValue())
-                    .isEqualTo(PayoutWriter.maskAccountNumber(destination.getAccountNumber()));
+                    .isEqualTo(PayoutSerializer.maskAccountNumber(destination.getAccountNumber()));
             assertThat(json.at("/reference").textValue())
                     .isEqualTo(request.hasReference() ? request.getReference() : null);
             assertThat(json.at("/metadata/key").textValue())
@@ -78,7 +78,7 @@ class EncodedPayoutTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "acme"})
     void writesTheSameBytesFromTheTemplateAndFromTheGenerator(String employer) throws IOException {
-        PayoutWriter writer = new PayoutWriter(new ShardMap(4));
+        PayoutSerializer writer = new PayoutSerializer(new ShardMap(4));
         EmployerScope scope = new EmployerScope(employer);
         String prefix = Employers.getPrefix("acme");
         for (int round = 0; round < 2_000; round++) {
@@ -203,7 +203,7 @@ class EncodedPayoutTest {
     private static JsonNode writeJson(StoredPayout payout) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator json = PayoutJson.FACTORY.createGenerator(output)) {
-            new PayoutWriter(new ShardMap(4)).write(json, payout);
+            new PayoutSerializer(new ShardMap(4)).write(json, payout);
         }
         return new ObjectMapper().readTree(output.toByteArray());
     }

@@ -111,13 +111,13 @@ class NettyNetworkTest {
                 Envelope.newBuilder().setFetch(Fetch.getDefaultInstance()).build();
         sender.send(receiverName, message);
         assertThat(receiver.waitForMessage().envelope()).isEqualTo(message);
-        assertThat(receiverVersion.getVersionInForce()).isEqualTo(6);
+        assertThat(receiverVersion.getVersionInEffect()).isEqualTo(6);
 
         senderVersion.finalizeVersion(7);
         sender.send(receiverName, message);
 
         assertThat(receiver.waitForMessage().envelope()).isEqualTo(message);
-        assertThat(receiverVersion.getVersionInForce()).isEqualTo(7);
+        assertThat(receiverVersion.getVersionInEffect()).isEqualTo(7);
     }
 
     @Test

@@ -284,7 +284,7 @@ public final class Machine {
                 storedFinalizedVersion);
     }
 
-    /** Kills the process, and gives it the old disk {@code image}. */
+    /** Kills the process, and gives it the rolled-back disk {@code image}. */
     public void restoreDisk(DiskImage image) {
         world.trace().recordEvent("fault.old-disk", spec.name());
         replaceDisk(image);

@@ -21,7 +21,7 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Trace;
 import dev.payoutdb.simulation.runtime.World;
@@ -391,7 +391,9 @@ public final class SimulatedBank {
     public static PayoutRequest maskAccountNumber(PayoutRequest payout) {
         Destination destination = payout.getDestination();
         return MaskedNumbers.replaceNumbers(
-                payout, destination.getRoutingNumber(), PayoutWriter.maskAccountNumber(destination.getAccountNumber()));
+                payout,
+                destination.getRoutingNumber(),
+                PayoutSerializer.maskAccountNumber(destination.getAccountNumber()));
     }
 
     /** Returns whether {@code payout} has lost its body, and has the bank's masked echo of {@code receipt} instead. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A model of three ZooKeeper members. Two members in contact form a quorum, which continues from the newer of their
- * states. A member may lag, an empty member does not vote until it has synced, and a member with an old disk does vote.
- * So an old disk and a partition together can roll the ensemble back and issue an epoch twice.
+ * states. A member may lag, an empty member does not vote until it has synced, and a member with a rolled-back disk does vote.
+ * So a rolled-back disk and a partition together can roll the ensemble back and issue an epoch twice.
  */
 public final class SimulatedEnsemble {
     private static final long SYNC_INTERVAL_MS = 500;

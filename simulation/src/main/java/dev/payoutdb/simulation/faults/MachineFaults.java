@@ -21,7 +21,7 @@ final class MachineFaults {
     private final FaultClock clock;
     private final SeededRandom random;
     private final DataLossBudget budget;
-    private final Map<String, Machine.DiskImage> oldDisks = new HashMap<>();
+    private final Map<String, Machine.DiskImage> rolledBackDisks = new HashMap<>();
 
     /** The disks from before the restore of a backup. They are foreign to the restored history. */
     private final Map<String, Machine.DiskImage> preRestoreDisks = new HashMap<>();
@@ -57,7 +57,7 @@ final class MachineFaults {
     /** Copies the disk of {@code machine}, for a later {@link Kind#OLD_DISK}. */
     void saveDisk(Machine machine) {
         if (!machine.isForeign()) {
-            oldDisks.put(machine.getName(), machine.copyDisk());
+            rolledBackDisks.put(machine.getName(), machine.copyDisk());
         }
     }
 
@@ -69,7 +69,7 @@ final class MachineFaults {
 
     /** Replaces every saved disk with the machine's present one. */
     void resetSavedDisks() {
-        cluster.getMachines().forEach(machine -> oldDisks.put(machine.getName(), machine.copyDisk()));
+        cluster.getMachines().forEach(machine -> rolledBackDisks.put(machine.getName(), machine.copyDisk()));
     }
 
     void inject(Kind kind, Machine machine) {
@@ -103,7 +103,7 @@ final class MachineFaults {
             case FULL_DISK -> clock.switchOn("full-disk", name, storage::setFull);
             case FAILED_SYNC -> storage.armSyncFailure();
             case EMPTY_DISK -> loseData(machine, machine::destroy);
-            case OLD_DISK -> loseData(machine, () -> machine.restoreDisk(requireNonNull(oldDisks.get(name))));
+            case OLD_DISK -> loseData(machine, () -> machine.restoreDisk(requireNonNull(rolledBackDisks.get(name))));
             case CORRUPTION -> loseData(machine, machine::corruptDisk);
             case CORRUPTION_WHILE_RUNNING -> {
                 if (budget.tryAcquire(side)) {

@@ -337,8 +337,8 @@ public final class RandomFaults {
         }
     }
 
-    /** A disk from before the restore of a backup would not be an old disk of the restored history, but a foreign one. */
-    public void forgetOldDisks() {
+    /** A disk from before the restore of a backup would not be a rolled-back disk of the restored history, but a foreign one. */
+    public void forgetRolledBackDisks() {
         machineFaults.resetSavedDisks();
     }
 

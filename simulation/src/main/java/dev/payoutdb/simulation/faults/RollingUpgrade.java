@@ -101,7 +101,7 @@ public final class RollingUpgrade {
 
     private void finalizeVersion() {
         Machine router = random.drawElement(cluster.getMachines(ProcessKind.ROUTER));
-        if (!hasNextBuild(router) || router.getClusterVersion().getVersionInForce() == NEXT_VERSION) {
+        if (!hasNextBuild(router) || router.getClusterVersion().getVersionInEffect() == NEXT_VERSION) {
             return;
         }
         world.trace().recordEvent("request.finalize-upgrade", router.getName());
@@ -133,7 +133,7 @@ public final class RollingUpgrade {
                 "every node has the rules of the finalized version",
                 COMPLETION_TIMEOUT_MS,
                 () -> cluster.findMachines(machine -> machine.isRunning()
-                                        && machine.getClusterVersion().getVersionInForce() == NEXT_VERSION)
+                                        && machine.getClusterVersion().getVersionInEffect() == NEXT_VERSION)
                                 .isEmpty()
                         || cluster.getMachines(ProcessKind.NODE).stream()
                                 .filter(Machine::isRunning)

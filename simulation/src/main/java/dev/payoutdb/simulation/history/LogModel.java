@@ -52,7 +52,7 @@ public final class LogModel {
 
     private long promotedEpoch;
     private long pauseVersion;
-    private boolean awaitsLostOrders;
+    private boolean awaitsLostActions;
 
     LogModel(int shard, boolean manualSignOff) {
         this.shard = shard;
@@ -100,8 +100,8 @@ public final class LogModel {
     }
 
     /** Returns whether a forced ledger was signed off, and no resume has followed. */
-    public boolean awaitsLostOrders() {
-        return awaitsLostOrders;
+    public boolean awaitsLostActions() {
+        return awaitsLostActions;
     }
 
     /** Returns whether the payout was created between a possible loss of orders and the resume. */
@@ -166,7 +166,7 @@ public final class LogModel {
         payout.hasReceipt =
                 returnedPaymentHashes.containsEntry(key, payout.getEvidence().getPaymentHash());
         payouts.put(key, payout);
-        if (awaitsLostOrders
+        if (awaitsLostActions
                 || ledgers.values().stream().anyMatch(ledger -> !ledger.isSignedOff() && ledger.needsOperator())) {
             possiblyRepeatedKeys.add(key);
         }
@@ -212,7 +212,7 @@ public final class LogModel {
                 shard,
                 record.position());
         verify(
-                !awaitsLostOrders,
+                !awaitsLostActions,
                 "batch-before-lost-orders",
                 "shard=%s committed a batch at position=%s, with no resume since the sign-off of a forced ledger",
                 shard,
@@ -299,7 +299,7 @@ public final class LogModel {
         if (action.getSetOutboxPaused()) {
             pauseVersion = OperatorActions.computePauseVersion(Protos.createPoint(getEpoch(), position));
         } else if (action.hasSetOutboxPaused()) {
-            awaitsLostOrders = false;
+            awaitsLostActions = false;
         } else if (action.hasWriteOffIdempotencyKey()) {
             writtenOffKeys.add(action.getWriteOffIdempotencyKey());
         } else if (action.hasCancelPayRunId()) {
@@ -308,7 +308,7 @@ public final class LogModel {
             LedgerModel ledger = getLedger(action.getSignOffLedgerEpoch());
             boolean wasOpen = !ledger.isSignedOff();
             ledger.signOffIfReady();
-            awaitsLostOrders |= wasOpen && ledger.isSignedOff() && ledger.needsOperator();
+            awaitsLostActions |= wasOpen && ledger.isSignedOff() && ledger.needsOperator();
         } else if (action.hasSettleContradictionsLedgerEpoch()) {
             getLedger(action.getSettleContradictionsLedgerEpoch()).settleContradictions(action);
         } else if (action.hasConfirmFenceLedgerEpoch()) {

@@ -57,7 +57,7 @@ public final class Cancellations {
     private final Map<Subject, PayoutRequest> requestsBySubject = new HashMap<>();
 
     /** Whether an operator repeats the cancellations that a forced failover or a restore loses, so that those hold too. */
-    private boolean repeatsLostOrders;
+    private boolean repeatsLostActions;
 
     public Cancellations(SimulatedCluster cluster, Operator operator) {
         this.cluster = cluster;
@@ -138,13 +138,13 @@ public final class Cancellations {
         requestedNames.add(idempotencyKey);
     }
 
-    /** From now on, a lost cancellation must hold too. The outbox may be resumed only after {@link #repeatLostOrders}. */
-    public void includeLostOrders() {
-        repeatsLostOrders = true;
+    /** From now on, a lost cancellation must hold too. The outbox may be resumed only after {@link #repeatLostActions}. */
+    public void includeLostActions() {
+        repeatsLostActions = true;
     }
 
     /** Sends every lost cancellation of {@code shard} again, and returns whether there was none. */
-    public boolean repeatLostOrders(int shard, Clients clients) {
+    public boolean repeatLostActions(int shard, Clients clients) {
         List<Subject> runs = listLost(cancelledRuns, shard);
         List<Subject> payouts = listLost(cancelledPayouts, shard);
         runs.forEach(run -> cancelPayRun(shard, run.name(), _ -> {}));
@@ -178,7 +178,7 @@ public final class Cancellations {
     }
 
     private boolean isCancelled(int shard, String key) {
-        return repeatsLostOrders
+        return repeatsLostActions
                 ? cancelledPayouts.containsKey(new Subject(shard, key))
                 : findSurvivingPoint(cancelledPayouts, shard, key).isPresent();
     }
@@ -193,7 +193,7 @@ public final class Cancellations {
             Acknowledgement run =
                     cancelledRuns.get(new Subject(shard, payout.getEvidence().getPayRunId()));
             verify(
-                    !repeatsLostOrders || run == null || batch.committedAtNanos() <= run.receivedAtNanos(),
+                    !repeatsLostActions || run == null || batch.committedAtNanos() <= run.receivedAtNanos(),
                     "cancelled-pay-run-sent",
                     "key=%s was batched after the acknowledgement %s",
                     key,

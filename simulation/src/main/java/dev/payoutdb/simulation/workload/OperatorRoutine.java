@@ -51,7 +51,7 @@ public final class OperatorRoutine {
     /** Repeats the lost ones among {@code orders} before each resume that follows a forced ledger's sign-off. */
     public void setCancellations(Cancellations orders) {
         cancellations = orders;
-        orders.includeLostOrders();
+        orders.includeLostActions();
     }
 
     public void start() {
@@ -69,8 +69,8 @@ public final class OperatorRoutine {
                     operator.signOff(shard, ledger.getEpoch());
                 }
             }
-            if (cluster.getModel(shard).awaitsLostOrders()
-                    && (cancellations == null || cancellations.repeatLostOrders(shard, clients))) {
+            if (cluster.getModel(shard).awaitsLostActions()
+                    && (cancellations == null || cancellations.repeatLostActions(shard, clients))) {
                 operator.setOutboxPaused(shard, false);
             }
             confirmChangeOfBank(shard);

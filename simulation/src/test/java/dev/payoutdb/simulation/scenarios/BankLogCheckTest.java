@@ -119,7 +119,7 @@ class BankLogCheckTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksInADescendingLog(long seed) {
+    void detectsRolledBackDisksInADescendingLog(long seed) {
         start(seed, createConfig());
         bank.listNewestFirst();
         payEarlierPayouts();

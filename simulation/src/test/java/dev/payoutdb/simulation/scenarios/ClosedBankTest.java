@@ -19,7 +19,7 @@ class ClosedBankTest extends ForcedScenario {
     private static final ProviderSpec WITHOUT_RETIRED_BANK = new ProviderSpec("second");
 
     @Test
-    void advisesToServeTheLogOfTheBankThatWasInForceAtTheStop() {
+    void advisesToServeTheLogOfTheBankThatWasInEffectAtTheStop() {
         PacketFilter reads = startAndCloseBank();
         changeBankDuringFullStop();
         assertThat(listRemedies())
@@ -71,7 +71,7 @@ class ClosedBankTest extends ForcedScenario {
         cluster.runFor(OBSERVATION_MS);
         assertThat(ledger.isSignedOff()).as("signed off without an operator").isFalse();
         operator.signOff(0, ledger.getEpoch());
-        runUntil("the sign-off pauses the outbox", getModel()::awaitsLostOrders);
+        runUntil("the sign-off pauses the outbox", getModel()::awaitsLostActions);
         resumeOutbox(0);
         assertSecondBankPays();
         assertThat(readPayout(pendingKey).getState()).isEqualTo(PayoutState.UNCERTAIN);

@@ -140,7 +140,7 @@ class ConfigurationTest extends ForcedScenario {
     }
 
     @SeededTest
-    void keepsTheValuesInForceAfterAForcedFailoverUntilAnOperatorConfirms(long seed) {
+    void keepsTheValuesInEffectAfterAForcedFailoverUntilAnOperatorConfirms(long seed) {
         start(seed, new ClusterConfig().setOneRegionWitnesses().setManualSignOff(true));
         editFiles(
                 cluster.findMachines(
@@ -201,7 +201,7 @@ class ConfigurationTest extends ForcedScenario {
     }
 
     @SeededTest
-    void keepsAWithdrawalThatAQuorumWithAnOldDiskHasForgotten(long seed) {
+    void keepsAWithdrawalThatAQuorumWithARolledBackDiskHasForgotten(long seed) {
         start(seed);
         Machine east = getMachine("coordinator-east");
         Machine west = getMachine("coordinator-west");
@@ -209,11 +209,11 @@ class ConfigurationTest extends ForcedScenario {
         west.crash();
         operator.declareSite(Site.WEST, true);
         cluster.runFor(OBSERVATION_MS);
-        Machine.DiskImage oldDisk = central.copyDisk();
+        Machine.DiskImage rolledBackDisk = central.copyDisk();
         operator.declareSite(Site.WEST, false);
         cluster.runFor(OBSERVATION_MS);
         east.crash();
-        central.restoreDisk(oldDisk);
+        central.restoreDisk(rolledBackDisk);
         central.start();
         west.start();
         // A starting witness makes the quorum write, after which ZooKeeper discards the newer log of east.
@@ -237,12 +237,12 @@ class ConfigurationTest extends ForcedScenario {
         Machine central = getMachine("coordinator-central");
         operator.declareSite(Site.WEST, true);
         cluster.runFor(OBSERVATION_MS);
-        Machine.DiskImage oldDisk = central.copyDisk();
+        Machine.DiskImage rolledBackDisk = central.copyDisk();
         west.crash();
         operator.declareSite(Site.WEST, false);
         cluster.runFor(OBSERVATION_MS);
         east.crash();
-        central.restoreDisk(oldDisk);
+        central.restoreDisk(rolledBackDisk);
         central.start();
         west.start();
         assertThat(recordLostSiteCounts()).containsOnly(0);
@@ -253,19 +253,19 @@ class ConfigurationTest extends ForcedScenario {
     }
 
     @SeededTest
-    void keepsADeclarationInForceWhenAnEarlierWithdrawalWithAHigherVersionReturns(long seed) {
+    void keepsADeclarationInEffectWhenAnEarlierWithdrawalWithAHigherVersionReturns(long seed) {
         start(seed);
         Machine east = getMachine("coordinator-east");
         Machine west = getMachine("coordinator-west");
         Machine central = getMachine("coordinator-central");
-        Machine.DiskImage oldDisk = central.copyDisk();
+        Machine.DiskImage rolledBackDisk = central.copyDisk();
         west.crash();
         for (boolean isLost : List.of(true, false)) {
             operator.declareSite(Site.WEST, isLost);
             cluster.runFor(OBSERVATION_MS);
         }
         east.crash();
-        central.restoreDisk(oldDisk);
+        central.restoreDisk(rolledBackDisk);
         central.start();
         west.start();
         cluster.runFor(OBSERVATION_MS);
@@ -283,7 +283,7 @@ class ConfigurationTest extends ForcedScenario {
     }
 
     @SeededTest
-    void keepsADeclarationInForceAfterARestartOfTheRemainingCoordinators(long seed) {
+    void keepsADeclarationInEffectAfterARestartOfTheRemainingCoordinators(long seed) {
         start(seed);
         getMachine("coordinator-west").crash();
         operator.declareSite(Site.WEST, true);

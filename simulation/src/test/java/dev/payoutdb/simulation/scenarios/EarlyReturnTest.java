@@ -90,7 +90,7 @@ class EarlyReturnTest extends ForcedScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void detectsOldDisksByTheReturnOfAPayoutThatLooksUnsent(boolean isWholeReturn) {
+    void detectsRolledBackDisksByTheReturnOfAPayoutThatLooksUnsent(boolean isWholeReturn) {
         startCluster(Recovery.OLD_DISKS);
         setBankConnected(false);
         cluster.runFor(1_000);

@@ -89,10 +89,10 @@ class FencingTest extends Scenario {
     void relearnsAForgottenSealFromTheCoordinators(long seed) {
         start(seed);
         Machine central = getWitness(Site.CENTRAL);
-        Machine.DiskImage oldDisk = central.copyDisk();
+        Machine.DiskImage rolledBackDisk = central.copyDisk();
         PacketFilter partition = isolate(cluster.getMachines(Site.EAST));
         awaitPromotionAfter(() -> {});
-        central.restoreDisk(oldDisk);
+        central.restoreDisk(rolledBackDisk);
         network.dropPackets(packet -> packet.involves(central.getName())
                 && (packet.involves("witness-west") || packet.involves(standby.getName())));
         network.dropPackets(
@@ -105,14 +105,14 @@ class FencingTest extends Scenario {
     @SeededTest
     void doesNotRejoinAnOldEpochWhenASitesWitnessAndCoordinatorBothRollBack(long seed) {
         start(seed);
-        Map<Machine, Machine.DiskImage> oldDisks = new LinkedHashMap<>();
-        cluster.getMachines(Site.CENTRAL).forEach(machine -> oldDisks.put(machine, machine.copyDisk()));
+        Map<Machine, Machine.DiskImage> rolledBackDisks = new LinkedHashMap<>();
+        cluster.getMachines(Site.CENTRAL).forEach(machine -> rolledBackDisks.put(machine, machine.copyDisk()));
         PacketFilter partition = isolate(cluster.getMachines(Site.EAST));
         awaitPromotionAfter(() -> {});
         isolate(cluster.getMachines(Site.WEST));
-        oldDisks.forEach(Machine::restoreDisk);
+        rolledBackDisks.forEach(Machine::restoreDisk);
         partition.remove();
-        oldDisks.keySet().forEach(Machine::start);
+        rolledBackDisks.keySet().forEach(Machine::start);
         assertOldPrimaryCommitsNothing();
     }
 
@@ -122,7 +122,7 @@ class FencingTest extends Scenario {
         stallReplication();
         String key = writePayout();
         Machine central = getMachine("coordinator-central");
-        Machine.DiskImage oldDisk = central.copyDisk();
+        Machine.DiskImage rolledBackDisk = central.copyDisk();
         PacketFilter eastIsolation = isolate(getMachine("coordinator-east"));
         PacketFilter coordinatorReplies = network.dropPackets(matchTo(eastReplica, MessageCase.COORDINATOR_REPLY));
         PacketFilter firstSeals = network.holdPackets(matchSeals(standby));
@@ -131,7 +131,7 @@ class FencingTest extends Scenario {
         // The requests to the other coordinators end too.
         cluster.runFor(100);
         isolate(getMachine("coordinator-west"));
-        central.restoreDisk(oldDisk);
+        central.restoreDisk(rolledBackDisk);
         central.start();
         eastIsolation.remove();
         coordinatorReplies.remove();

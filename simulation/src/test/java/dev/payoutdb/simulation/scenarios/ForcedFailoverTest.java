@@ -335,16 +335,16 @@ class ForcedFailoverTest extends ForcedScenario {
                         .getCoordinatorRequest()
                         .hasRegisterWitnesses()
                 || packet.envelope().getCoordinatorRequest().getReadCluster().getThroughQuorumWrite());
-        PacketFilter survey = network.holdPackets(matchTo(standby, MessageCase.WITNESS_STATUS)
+        PacketFilter poller = network.holdPackets(matchTo(standby, MessageCase.WITNESS_STATUS)
                 .or(matchTo(standby, MessageCase.COORDINATOR_REPLY)
                         .and(reply -> registrations.stream()
                                 .noneMatch(request -> request.envelope().getRequestId()
                                         == reply.envelope().getRequestId()))));
         operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
-        awaitMatch(survey);
+        awaitMatch(poller);
         cluster.runFor(100);
         awaitPromotionAfter(commit::remove);
-        survey.remove();
+        poller.remove();
         assertNoPromotion();
         confirmAndSignOff();
     }

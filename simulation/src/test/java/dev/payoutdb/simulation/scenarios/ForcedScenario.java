@@ -61,7 +61,7 @@ abstract class ForcedScenario extends Scenario {
         cluster.getShards().forEach(this::confirmAndSignOff);
     }
 
-    /** Also resumes the outbox, as an operator does who has no lost order to repeat. */
+    /** Also resumes the outbox, as an operator does who has no lost operator action to repeat. */
     void confirmAndSignOff(int shard) {
         signOffWithoutResume(shard);
         resumeOutbox(shard);
@@ -69,7 +69,7 @@ abstract class ForcedScenario extends Scenario {
 
     void resumeOutbox(int shard) {
         operator.setOutboxPaused(shard, false);
-        runUntil("the outbox is resumed", () -> !cluster.getModel(shard).awaitsLostOrders());
+        runUntil("the outbox is resumed", () -> !cluster.getModel(shard).awaitsLostActions());
     }
 
     void signOffWithoutResume(int shard) {

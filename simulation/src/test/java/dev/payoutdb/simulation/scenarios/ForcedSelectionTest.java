@@ -76,11 +76,11 @@ class ForcedSelectionTest extends ForcedScenario {
     void verifiesNoWitnessOnAnOldCopyOfItsStore() {
         startWithOneRegion(2, 1);
         Machine survivor = getEastWitness();
-        Machine.DiskImage oldDisk = survivor.copyDisk();
+        Machine.DiskImage rolledBackDisk = survivor.copyDisk();
         restart(survivor);
         cluster.runFor(5_000);
         keepPayoutAtOneWitness();
-        survivor.restoreDisk(oldDisk);
+        survivor.restoreDisk(rolledBackDisk);
         survivor.start();
         cluster.runFor(5_000);
 

@@ -76,7 +76,7 @@ class LogCoverageTest extends ForcedScenario {
     }
 
     @SeededTest
-    void findsAnOvertakenReceiptAfterAStartFromOldDisks(long seed) {
+    void findsAnOvertakenReceiptAfterAStartFromRolledBackDisks(long seed) {
         start(seed, createConfig());
         List<String> keys = writeUnsentPayouts();
         ClusterImage image = new ClusterImage(cluster, cluster.getMachines());

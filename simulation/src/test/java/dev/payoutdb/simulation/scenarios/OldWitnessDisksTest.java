@@ -16,12 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** All three witnesses start from old disks, and nodes have later records. */
+/** All three witnesses start from rolled-back disks, and nodes have later records. */
 class OldWitnessDisksTest extends ForcedScenario {
     @SeededTest
     void reportsOldWitnessDisksAndContinuesWithTheCurrentOnes(long seed) {
         start(seed);
-        Map<Machine, Machine.DiskImage> oldDisks = copyWitnessDisks();
+        Map<Machine, Machine.DiskImage> rolledBackDisks = copyWitnessDisks();
         awaitPromotionAfter(cluster::healAll);
         awaitSignOff();
         String key = writePayout();
@@ -29,7 +29,7 @@ class OldWitnessDisksTest extends ForcedScenario {
         cluster.runFor(OBSERVATION_MS);
         Map<Machine, Machine.DiskImage> currentDisks = copyWitnessDisks();
 
-        oldDisks.forEach(Machine::restoreDisk);
+        rolledBackDisks.forEach(Machine::restoreDisk);
         cluster.healAll();
         cluster.runFor(TIMEOUT_MS);
 
@@ -128,7 +128,7 @@ class OldWitnessDisksTest extends ForcedScenario {
     /** The replica stops with the copy of the witnesses' disks, so their old logs continue its own. */
     private void checkOldNodeIsNotPromoted(long seed, Consumer<SimulatedCluster> startMachines) {
         start(seed);
-        Map<Machine, Machine.DiskImage> oldDisks = copyWitnessDisks();
+        Map<Machine, Machine.DiskImage> rolledBackDisks = copyWitnessDisks();
         awaitPromotionAfter(() -> cluster.getOtherMachines(List.of(eastReplica)).forEach(Machine::start));
         awaitSignOff();
         operator.setOutboxPaused(0, true);
@@ -138,7 +138,7 @@ class OldWitnessDisksTest extends ForcedScenario {
         long epoch = getModel().getEpoch();
         Map<Machine, Machine.DiskImage> currentDisks = copyWitnessDisks();
 
-        oldDisks.forEach(Machine::restoreDisk);
+        rolledBackDisks.forEach(Machine::restoreDisk);
         startMachines.accept(cluster);
         cluster.runFor(TIMEOUT_MS);
 

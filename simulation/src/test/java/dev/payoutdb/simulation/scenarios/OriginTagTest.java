@@ -177,7 +177,7 @@ class OriginTagTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByItsOwnTag(long seed) {
+    void detectsRolledBackDisksByItsOwnTag(long seed) {
         startWithStatedEcho(seed, true);
         cluster.runFor(3_000);
         ClusterImage image = new ClusterImage(cluster, cluster.getMachines());

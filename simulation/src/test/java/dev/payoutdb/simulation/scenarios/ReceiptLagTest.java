@@ -90,7 +90,7 @@ class ReceiptLagTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByAReceiptThatAppearsLate(long seed) {
+    void detectsRolledBackDisksByAReceiptThatAppearsLate(long seed) {
         start(seed, createConfig());
         String key = writeUnsentPayout();
         ClusterImage image = new ClusterImage(cluster, cluster.getMachines());

@@ -27,7 +27,7 @@ class ReconciliationSourceTest extends EvidenceOnlyScenario {
     void doesNotWaitForAWitnessThatDiedWithThePrimary(long seed) {
         start(seed);
         blockSecondPath();
-        // The standby then surveys the witnesses all the time, so it has a recent answer from the one in east.
+        // The standby then polls the witnesses all the time, so it has a recent answer from the one in east.
         cutRegionsNodesApart();
         List<String> keys = writePayouts(3);
         awaitReceipts(keys);

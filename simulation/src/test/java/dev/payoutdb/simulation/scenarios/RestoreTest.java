@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Clusters that start from a backup or from old disks. The bank itself fails a test at a key's second arrival. */
+/** Clusters that start from a backup or from rolled-back disks. The bank itself fails a test at a key's second arrival. */
 class RestoreTest extends ForcedScenario {
     /** Lets a follower write its applied state to its store. */
     private static final long STATE_WRITE_MS = 3_000;
@@ -103,7 +103,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByTheReceiptOfALostPayout(long seed) {
+    void detectsRolledBackDisksByTheReceiptOfALostPayout(long seed) {
         start(seed);
         ClusterImage image = copyAllDisks();
         Session lostSession = createSession();
@@ -120,7 +120,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByTheReceiptOfAPayoutThatLooksUnsent(long seed) {
+    void detectsRolledBackDisksByTheReceiptOfAPayoutThatLooksUnsent(long seed) {
         start(seed);
         String key = writeUnsentPayout(createRequest());
         ClusterImage image = copyAllDisks();
@@ -135,7 +135,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void acceptsTheTokenOfAPayoutThatChangedBeforeOldDisksWereDetected(long seed) {
+    void acceptsTheTokenOfAPayoutThatChangedBeforeRolledBackDisksWereDetected(long seed) {
         start(seed);
         bank.setFaults(BankFaults.createLostRequests());
         PayoutRequest request = createRequest();
@@ -222,7 +222,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByTheEpochThatAGatewayRemembers(long seed) {
+    void detectsRolledBackDisksByTheEpochThatAGatewayRemembers(long seed) {
         start(seed);
         ClusterImage image = new ClusterImage(
                 cluster,
@@ -243,7 +243,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByAFollowerThatKeptItsOwn(long seed) {
+    void detectsRolledBackDisksByAFollowerThatKeptItsOwn(long seed) {
         PacketFilter reports = restoreAllButOneReplica(seed, new ClusterConfig());
         runUntil("a new epoch starts", () -> getModel().getEpoch() > 1);
         reports.remove();
@@ -253,7 +253,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByAFollowerThatReportsAfterTheReceiptScan(long seed) {
+    void detectsRolledBackDisksByAFollowerThatReportsAfterTheReceiptScan(long seed) {
         // With a lag bound, the first scan confirms nothing, so the report would not be late.
         PacketFilter reports = restoreAllButOneReplica(
                 seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
@@ -282,7 +282,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksByAFollowerWhosePositionTheNewHistoryHasPassed(long seed) {
+    void detectsRolledBackDisksByAFollowerWhosePositionTheNewHistoryHasPassed(long seed) {
         start(seed);
         ClusterImage image = new ClusterImage(cluster, cluster.getOtherMachines(List.of(eastReplica)));
         awaitPromotionAfter(cluster::healAll);
@@ -338,7 +338,7 @@ class RestoreTest extends ForcedScenario {
     }
 
     @SeededTest
-    void detectsOldDisksAtAProviderThatOnlyTheLostHistoryUsed(long seed) {
+    void detectsRolledBackDisksAtAProviderThatOnlyTheLostHistoryUsed(long seed) {
         start(seed);
         ClusterImage image = copyAllDisks();
         PayoutRequest lost = payAtSecondBank();

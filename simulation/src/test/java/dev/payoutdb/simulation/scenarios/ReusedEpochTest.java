@@ -173,7 +173,7 @@ class ReusedEpochTest extends ForcedScenario {
     void fetchesNothingFromTheForkedNode(int lostEpochCount) {
         copyDisks(new ClusterConfig().set(Setting.WITNESS_RETENTION_POSITIONS, 0));
         eastReplica.cutPower();
-        Machine.DiskImage oldDisk = eastReplica.copyDisk();
+        Machine.DiskImage rolledBackDisk = eastReplica.copyDisk();
         eastReplica.start();
         writeLostHistory(lostEpochCount);
         writeNewHistory(0);
@@ -183,7 +183,7 @@ class ReusedEpochTest extends ForcedScenario {
                 && packet.envelope().getFetchReply().getChunksCount() > 0);
         List<Packet> fetches = recordPackets(matchTo(westReplica, MessageCase.FETCH));
 
-        eastReplica.restoreDisk(oldDisk);
+        eastReplica.restoreDisk(rolledBackDisk);
         eastReplica.start();
         cluster.runFor(OBSERVATION_MS);
 
@@ -246,7 +246,7 @@ class ReusedEpochTest extends ForcedScenario {
 
         awaitPromotionAfter(cluster::healAll);
 
-        // The fork shows that there was a rollback, whose lost orders an operator must repeat.
+        // The fork shows that there was a rollback, whose lost operator actions an operator must repeat.
         runUntil("a restore epoch starts", () -> getNewestLedger().getStart().hasRestore());
         cluster.runFor(3_000);
         confirmAndSignOff();

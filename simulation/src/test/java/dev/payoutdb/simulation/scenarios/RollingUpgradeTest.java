@@ -97,7 +97,7 @@ class RollingUpgradeTest extends ForcedScenario {
         runUntil(
                 "every process has the version",
                 () -> cluster.getMachines().stream()
-                        .allMatch(machine -> machine.getClusterVersion().getVersionInForce() == NEXT_VERSION));
+                        .allMatch(machine -> machine.getClusterVersion().getVersionInEffect() == NEXT_VERSION));
         confirmAndSignOff();
     }
 

@@ -135,7 +135,7 @@ class SnapshotTest extends EvidenceOnlyScenario {
         start(seed, createEagerTrimming());
         writePayout();
         cluster.runFor(2_000);
-        Machine.DiskImage oldDisk = eastReplica.copyDisk();
+        Machine.DiskImage rolledBackDisk = eastReplica.copyDisk();
         PacketFilter stall = promoteReloadedReplicaWhileWestLags();
         String key = writePayout();
         westReplica.destroy();
@@ -145,7 +145,7 @@ class SnapshotTest extends EvidenceOnlyScenario {
         List<Packet> pages = recordPackets(matchTo(standby, MessageCase.SNAPSHOT_PAGE));
         cluster.getNodes(0).stream().filter(node -> node.getSite() == Site.EAST).forEach(Machine::destroy);
         network.dropPackets(matchFrom(standby, MessageCase.WITNESS_QUERY));
-        eastReplica.restoreDisk(oldDisk);
+        eastReplica.restoreDisk(rolledBackDisk);
         eastReplica.start();
         cluster.runFor(4_000);
 

@@ -145,7 +145,7 @@ class WholeRecordTest extends Scenario {
         PacketFilter replies = network.holdPackets(
                 matchTo(firstPrimary, MessageCase.WITNESS_APPEND_REPLY).and(_ -> !changes.isEmpty()));
 
-        // The payout is appended after the change and before it is in force, and is sent again afterwards.
+        // The payout is appended after the change and before it is in effect, and is sent again afterwards.
         cluster.reloadTopology(config.set(Setting.REMOTE_BODIES_ENABLED, 0));
         awaitMatch(replies);
         write.removeAndTakePackets().forEach(network::route);

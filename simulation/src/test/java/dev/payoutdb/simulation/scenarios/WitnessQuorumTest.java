@@ -75,11 +75,11 @@ class WitnessQuorumTest extends EvidenceOnlyScenario {
         restart(central);
         cluster.runFor(2_000);
         Packet readmission = readmissions.getLast();
-        Machine.DiskImage oldDisk = central.copyDisk();
+        Machine.DiskImage rolledBackDisk = central.copyDisk();
         network.dropPackets(matchTo(getWitness(Site.WEST), MessageCase.WITNESS_APPEND)
                 .and(matchNewAppends(LogRecord.KindCase.CLAIM)));
         String key = writePayout();
-        central.restoreDisk(oldDisk);
+        central.restoreDisk(rolledBackDisk);
         network.dropPackets(appendsToCentral.and(packet -> !packet.equals(readmission)));
         central.start();
         cluster.runFor(500);

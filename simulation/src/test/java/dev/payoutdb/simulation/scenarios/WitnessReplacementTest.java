@@ -119,7 +119,7 @@ class WitnessReplacementTest extends Scenario {
     }
 
     @SeededTest
-    void keepsTheNameInForceAlthoughTheReplacedWitnessHasRestarted(long seed) {
+    void keepsTheNameInEffectAlthoughTheReplacedWitnessHasRestarted(long seed) {
         start(seed);
         replaceAndReadmit(Site.CENTRAL, Replacement.NEW_NAME, List.of(firstPrimary));
         restart(getWitness(Site.CENTRAL));

@@ -169,7 +169,7 @@ public enum Fault {
                     injection.repair();
                 });
             case DESTROY_SITE_AND_RESUBMIT -> destroySiteAndResubmit(injection);
-            case OLD_DISK_AND_KILL_PRIMARY -> restoreOldDisk(injection);
+            case OLD_DISK_AND_KILL_PRIMARY -> restoreRolledBackDisk(injection);
             case OVERLAPPING_FAULTS -> overlapFaults(injection);
             case LONG_OUTAGE -> {
                 // Routers hold writes through a short outage. A long one makes them answer not_committed.
@@ -265,7 +265,7 @@ public enum Fault {
     }
 
     /** Copies a disk, lets the process take part in a failover, and then starts it from the copy. */
-    private static void restoreOldDisk(Injection injection) {
+    private static void restoreRolledBackDisk(Injection injection) {
         List<String> names = injection.pickProcess(
                 injection.pickOne(List.of(ClusterProcess.WITNESS, ClusterProcess.NODE, ClusterProcess.COORDINATOR)));
         injection.kill(names);

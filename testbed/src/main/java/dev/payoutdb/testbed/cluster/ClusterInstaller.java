@@ -9,7 +9,7 @@ import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.ProviderConfig;
 import dev.payoutdb.server.config.SignOffPolicy;
 import dev.payoutdb.server.config.TopologyFile;
-import dev.payoutdb.server.process.Formatter;
+import dev.payoutdb.server.process.DataDirectoryInitializer;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.storage.disk.DurableFiles;
 import dev.payoutdb.testbed.json.JsonFiles;
@@ -128,7 +128,7 @@ final class ClusterInstaller {
     private void formatDisks(TopologyFile topology) throws IOException {
         for (ProcessKind kind : List.of(ProcessKind.WITNESS, ProcessKind.COORDINATOR)) {
             for (ProcessConfig process : topology.getProcesses(kind)) {
-                Formatter.format(
+                DataDirectoryInitializer.format(
                         directory.getTopologyFile(), process.name(), directory.getDataDirectory(process.name()));
             }
         }

@@ -40,7 +40,7 @@ final class ClusterReadiness {
     /**
      * Considers the processes that have been started and not stopped.
      *
-     * @param failBack whether to move each primary to its shard's first node, and to wait until it has ruled out old disks
+     * @param failBack whether to move each primary to its shard's first node, and to wait until it has ruled out rolled-back disks
      */
     ClusterReadiness(ClusterFile file, boolean failBack) {
         this.file = file;

@@ -7,7 +7,7 @@ import dev.payoutdb.server.config.Address;
 import dev.payoutdb.server.config.ProcessConfig;
 import dev.payoutdb.server.config.TopologyFile;
 import dev.payoutdb.server.config.ZooKeeperConfig;
-import dev.payoutdb.server.process.Formatter;
+import dev.payoutdb.server.process.DataDirectoryInitializer;
 import dev.payoutdb.server.security.DeploymentSecrets;
 import dev.payoutdb.server.security.ProcessSecrets;
 import dev.payoutdb.testbed.scenario.Scenario;
@@ -96,7 +96,7 @@ class CoordinatorFaultIT extends AbstractClusterTest {
         cluster.terminate(EAST);
         cluster.destroy(WEST, CENTRAL);
         for (String name : List.of(WEST, CENTRAL)) {
-            Formatter.format(paths.getTopologyFile(), name, paths.getDataDirectory(name));
+            DataDirectoryInitializer.format(paths.getTopologyFile(), name, paths.getDataDirectory(name));
             cluster.start(name);
         }
         waitForCondition("coordinators_formatted_twice", CENTRAL);

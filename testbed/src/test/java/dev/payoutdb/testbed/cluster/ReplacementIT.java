@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.process.Formatter;
+import dev.payoutdb.server.process.DataDirectoryInitializer;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.Payroll;
@@ -182,6 +182,7 @@ class ReplacementIT extends AbstractClusterTest {
 
     private void formatCoordinator(String name) {
         ClusterDirectory clusterDirectory = new ClusterDirectory(cluster.getDirectory());
-        Formatter.format(clusterDirectory.getTopologyFile(), name, clusterDirectory.getDataDirectory(name));
+        DataDirectoryInitializer.format(
+                clusterDirectory.getTopologyFile(), name, clusterDirectory.getDataDirectory(name));
     }
 }

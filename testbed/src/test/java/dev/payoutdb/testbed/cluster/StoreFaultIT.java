@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.server.process.Formatter;
+import dev.payoutdb.server.process.DataDirectoryInitializer;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.load.Load;
 import dev.payoutdb.testbed.load.Payroll;
@@ -199,7 +199,8 @@ class StoreFaultIT extends AbstractClusterTest {
                 MoreFiles.deleteRecursively(process.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
             }
             if (List.of(ClusterProcess.WITNESS, ClusterProcess.COORDINATOR).contains(process.kind())) {
-                Formatter.format(directory.resolve("config/topology.json"), process.name(), process.dataDirectory());
+                DataDirectoryInitializer.format(
+                        directory.resolve("config/topology.json"), process.name(), process.dataDirectory());
             }
         }
         startCluster(createOptions());

@@ -8,7 +8,7 @@ import org.apache.zookeeper.KeeperException;
 /**
  * Proves that both other members have been synced with this one since it started. Each member keeps a znode with three
  * nonces: its own, which is random at each start, and the latest that it has read from each of the others. A member
- * reads and writes only through its own server, and no old disk holds a new nonce.
+ * reads and writes only through its own server, and no rolled-back disk holds a new nonce.
  */
 final class ContactProof {
     private static final String NAME_PREFIX = "contact-";

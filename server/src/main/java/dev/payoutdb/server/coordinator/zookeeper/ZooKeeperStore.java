@@ -329,7 +329,7 @@ public final class ZooKeeperStore implements CoordinationStore, AutoCloseable {
         }
     }
 
-    /** Stops the process, whose next start catches up as with an old disk. */
+    /** Stops the process, whose next start catches up as with a rolled-back disk. */
     private void checkOpenLog() {
         ((DurableTxnSnapLog) member.getPeer().getTxnFactory()).findDeletedLog().ifPresent(file -> {
             throw new IllegalStateException(

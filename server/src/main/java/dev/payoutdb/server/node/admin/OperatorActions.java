@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * so each result is read from the state afterwards.
  */
 public final class OperatorActions {
-    private static final String LOST_ORDERS_REASON =
+    private static final String LOST_ACTIONS_REASON =
             "Paused by the sign-off of an incomplete ledger, until the lost orders are repeated";
     private static final long EPOCH_MODULUS = 10_000;
 
@@ -128,11 +128,11 @@ public final class OperatorActions {
     private Supplier<AdminResult.Builder> beginSignOff(OperatorAction action) {
         Ledger target = state.getLedgers().find(action.getSignOffLedgerEpoch());
         if (target != null
-                && target.mayHaveLostOrders()
+                && target.mayHaveLostActions()
                 && !target.isSignedOff()
                 && target.getSignOffBlockers().isEmpty()) {
             pausePosition = appendAction(OperatorAction.newBuilder()
-                    .setAttribution(action.getAttribution().toBuilder().setReason(LOST_ORDERS_REASON))
+                    .setAttribution(action.getAttribution().toBuilder().setReason(LOST_ACTIONS_REASON))
                     .setSetOutboxPaused(true)
                     .build());
         }

@@ -103,7 +103,7 @@ public final class PayRunHandler {
         PayRunReply.Builder reply = readManifest(payRunId)
                 .setHasUnclaimedPayouts(state.getHeader().getUnclaimedRebuiltCount() > 0)
                 .setHasOwnUnclaimedPayouts(state.countUnclaimedPayouts(OriginTag.hashPayRun(payRunId)) > 0)
-                .setAwaitsLostOrders(state.getLedgers().awaitsLostOrders()
+                .setAwaitsLostActions(state.getLedgers().awaitsLostActions()
                         || state.getLedgers().findOpenForced().isPresent());
         return run == null
                 ? reply

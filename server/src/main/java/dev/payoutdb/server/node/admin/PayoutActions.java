@@ -138,7 +138,7 @@ final class PayoutActions {
             return createUnconfirmedResult("The cancellation is recorded, and the payout will not be sent.");
         }
         if (payout.hasDeferredCancellation()
-                && state.getLedgers().mayRepeatLostOrders()
+                && state.getLedgers().mayRepeatLostActions()
                 && PayoutLifecycle.from(payout).isOpen()) {
             return AdminResults.create(
                             Code.OUTCOME_UNKNOWN,

@@ -131,7 +131,7 @@ public final class WitnessLink {
         return true;
     }
 
-    /** Takes in that the grant was in force in {@code round}. */
+    /** Takes in that the grant was in effect in {@code round}. */
     void applyConfirmation(long round) {
         if (round >= requiredRound) {
             recordKnownIncarnation(unknownIncarnation);

@@ -157,7 +157,7 @@ public final class WitnessQuorum {
         if (isReplaced || member.getName().equals(link.getName())) {
             return !isReplaced;
         }
-        // Until the epoch start is applied, the values in force may be as old as the file.
+        // Until the epoch start is applied, the committed values may be as old as the file.
         return context.getState().getApplied().getPosition() >= epochStartPosition
                 && !AgreedFields.getWitnessNames(
                                 context.getState()
@@ -417,7 +417,7 @@ public final class WitnessQuorum {
         }
     }
 
-    /** Confirms the grant for the witness processes that have started since it was last known to be in force. */
+    /** Confirms the grant for the witness processes that have started since it was last known to be in effect. */
     private void confirmGrant(WitnessLink source, long incarnation) {
         if (source.requireConfirmation(incarnation, getNextRound())) {
             replicate();

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a shard's values in force equal to what two of its witnesses' topology files say, whatever the primary's own
+ * Keeps a shard's committed values equal to what two of its witnesses' topology files say, whatever the primary's own
  * file says. See journal/agreed-configuration.md.
  */
 public final class ConfigurationUpdater {
@@ -60,7 +60,7 @@ public final class ConfigurationUpdater {
     private long pollCount;
     private long newestDecidingPoll;
 
-    /** {@code onAvailability} gets the gateways' statements about the provider in force. */
+    /** {@code onAvailability} gets the gateways' statements about the provider in effect. */
     public ConfigurationUpdater(
             ShardContext context,
             Scope scope,
@@ -77,7 +77,7 @@ public final class ConfigurationUpdater {
         forcedEpoch = shardRecord.getForcedEpoch();
     }
 
-    /** Is called once the epoch start is applied. Runs {@code onConfigured} when the shard has values in force, usually at once. */
+    /** Is called once the epoch start is applied. Runs {@code onConfigured} when the shard has committed values, usually at once. */
     public void start(Runnable onConfigured) {
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
         if (getConfiguration().isEmpty()) {
@@ -88,7 +88,7 @@ public final class ConfigurationUpdater {
         pollFiles();
     }
 
-    /** Returns the provider for a batch that is appended now, or an empty string if the one in force is retired and gets none. */
+    /** Returns the provider for a batch that is appended now, or an empty string if the one in effect is retired and gets none. */
     public String getProviderAtLogEnd() {
         ShardConfiguration record = getRecordAtLogEnd();
         return record.getProviderRetired() ? "" : record.getFieldsOrDefault(AgreedFields.PROVIDER, "");
@@ -177,7 +177,7 @@ public final class ConfigurationUpdater {
                 AgreedFields.createReport(context.environment().getTopology(), context.shard())
                         .build());
         // After a forced failover, the gateways get one interval to name the providers that the lost log may have used.
-        boolean awaitsGateways = pollNumber == 1 && !getConfiguration().isSurveyedAfter(forcedEpoch);
+        boolean awaitsGateways = pollNumber == 1 && !getConfiguration().isPolledAfter(forcedEpoch);
         if (!vote.hasQuorum() || awaitsGateways || pollNumber < newestDecidingPoll || unapplied != null) {
             return;
         }

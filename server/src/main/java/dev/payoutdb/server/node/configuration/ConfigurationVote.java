@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Derives a shard's next values in force from the topology files of its witnesses. An empty value is an absent field. */
+/** Derives a shard's next committed values from the topology files of its witnesses. An empty value is an absent field. */
 final class ConfigurationVote {
     private static final int MAJORITY = 2;
 

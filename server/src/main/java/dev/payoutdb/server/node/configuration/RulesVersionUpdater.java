@@ -21,7 +21,7 @@ final class RulesVersionUpdater {
     }
 
     void appendChangeIfFinalized() {
-        int version = context.environment().clusterVersion().getVersionInForce();
+        int version = context.environment().clusterVersion().getVersionInEffect();
         if (version > Math.max(appendedVersion, context.getState().getHeader().getRulesVersion())) {
             appendedVersion = version;
             long position = commitLog.append(LogRecord.newBuilder()

@@ -128,16 +128,16 @@ public final class DegradationDetector {
         if (nowMs - state.reportedAtMs > REPORT_RETENTION_MS) {
             status = Degradation.getDefaultInstance();
         }
-        PrimaryExamination examination = new PrimaryExamination(
+        PrimaryHealthCheck healthCheck = new PrimaryHealthCheck(
                 context,
                 host.findPrimary().orElseThrow(),
                 announcement,
                 probe,
                 nowMs - state.awaitedSinceMs > MAX_SWITCHOVER_LAG_MS);
-        eligibleAtMs = examination.findIneligibility().isEmpty() && !examination.isFollowerSlower()
+        eligibleAtMs = healthCheck.findIneligibility().isEmpty() && !healthCheck.isFollowerSlower()
                 ? nowMs
                 : ShardContext.NEVER_MS;
-        Optional<Diagnosis> diagnosis = examination.diagnose();
+        Optional<Diagnosis> diagnosis = healthCheck.diagnose();
         scheduleProbe(
                 diagnosis.isPresent() || context.observers().isSilenceReported()
                         ? ALERT_INTERVAL_MS
@@ -147,23 +147,23 @@ public final class DegradationDetector {
             state.diagnosedAtMs = nowMs;
             state.blockedAtMs = nowMs;
         }
-        diagnosis.ifPresent(found -> handleDiagnosis(found, examination, nowMs));
+        diagnosis.ifPresent(found -> handleDiagnosis(found, healthCheck, nowMs));
     }
 
-    private void handleDiagnosis(Diagnosis diagnosis, PrimaryExamination examination, long nowMs) {
+    private void handleDiagnosis(Diagnosis diagnosis, PrimaryHealthCheck healthCheck, long nowMs) {
         boolean slow = diagnosis.kind() == Diagnosis.Kind.SLOW;
         // An observer's report already covers a timeout, unless a blocker has ended since, as when a partition heals.
         long holdMs = slow || state.blockedAtMs > state.diagnosedAtMs ? computeSlowTimeoutMs() : 0;
-        Degradation.Builder report = findBlockers(diagnosis, examination);
+        Degradation.Builder report = findBlockers(diagnosis, healthCheck);
         if (!report.getShardBlocker().isEmpty() || !report.getFollowerBlocker().isEmpty()) {
             state.blockedAtMs = nowMs;
         } else {
             // A new primary has its heaviest work first.
             long startedAtMs = Math.max(state.blockedAtMs, state.observedAtMs + holdMs * 3 / 2);
             long dueAtMs =
-                    startedAtMs + holdMs + examination.computeRank() * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
-            if (nowMs >= dueAtMs && !(slow && examination.isRecovering())) {
-                takeRole(diagnosis, examination, nowMs).ifPresent(report::setFollowerBlocker);
+                    startedAtMs + holdMs + healthCheck.computeRank() * context.getSetting(Setting.CANDIDATE_BACKOFF_MS);
+            if (nowMs >= dueAtMs && !(slow && healthCheck.isRecovering())) {
+                takeRole(diagnosis, healthCheck, nowMs).ifPresent(report::setFollowerBlocker);
             }
         }
         if (!slow
@@ -185,35 +185,35 @@ public final class DegradationDetector {
     }
 
     /** The backoff does not prolong an outage, because the quarantine alone limits the moves then. */
-    private Degradation.Builder findBlockers(Diagnosis diagnosis, PrimaryExamination examination) {
+    private Degradation.Builder findBlockers(Diagnosis diagnosis, PrimaryHealthCheck healthCheck) {
         Degradation.Builder report = Degradation.newBuilder()
                 .setFinding(diagnosis.description())
                 .setOutage(diagnosis.outage())
                 .setShardBlocker(diagnosis.shardBlocker())
-                .setFollowerBlocker(examination.findIneligibility().orElse(diagnosis.followerBlocker()));
-        boolean inBackoff = examination.announcement().getHealth().getBackoffMs() > 0;
+                .setFollowerBlocker(healthCheck.findIneligibility().orElse(diagnosis.followerBlocker()));
+        boolean inBackoff = healthCheck.announcement().getHealth().getBackoffMs() > 0;
         if (inBackoff && !diagnosis.outage()) {
             report.setShardBlocker("the role has moved for such a reason only a short time ago");
-        } else if (examination.isQuarantined() && (inBackoff || !diagnosis.outage())) {
+        } else if (healthCheck.isQuarantined() && (inBackoff || !diagnosis.outage())) {
             report.setFollowerBlocker("is quarantined");
         }
         return report;
     }
 
     /** Takes the next step that is due: first a switchover, and then a failover. Returns why neither is possible. */
-    private Optional<String> takeRole(Diagnosis diagnosis, PrimaryExamination examination, long nowMs) {
+    private Optional<String> takeRole(Diagnosis diagnosis, PrimaryHealthCheck healthCheck, long nowMs) {
         Attribution attribution = Attribution.newBuilder()
                 .setActor(context.getName())
                 .setReason(diagnosis.description())
                 .build();
-        boolean lags = examination.isFollowerLagging();
+        boolean lags = healthCheck.isFollowerLagging();
         if (!lags && nowMs >= state.nextSwitchoverAtMs) {
-            LOG.warn("Asking primary={} for a switchover: {}", examination.primary(), diagnosis.description());
+            LOG.warn("Asking primary={} for a switchover: {}", healthCheck.primary(), diagnosis.description());
             state.switchoverRequestedAtMs = nowMs;
             state.nextSwitchoverAtMs = nowMs + state.retryDelayMs;
             state.retryDelayMs = Math.min(2 * state.retryDelayMs, MAX_RETRY_DELAY_MS);
             context.send(
-                    examination.primary(),
+                    healthCheck.primary(),
                     context.createMessage()
                             .setSwitchoverRequest(SwitchoverRequest.newBuilder()
                                     .setEpoch(state.epoch)
@@ -223,9 +223,9 @@ public final class DegradationDetector {
                 < (diagnosis.outage() ? OUTAGE_SWITCHOVER_TIMEOUT_MS : SWITCHOVER_TIMEOUT_MS)) {
             return Optional.empty();
         }
-        Optional<String> blocker = examination.findFailoverBlocker().filter(_ -> !diagnosis.outage());
+        Optional<String> blocker = healthCheck.findFailoverBlocker().filter(_ -> !diagnosis.outage());
         if (blocker.isEmpty() && nowMs - state.failoverRequestedAtMs >= FIRST_RETRY_DELAY_MS) {
-            LOG.warn("Failing over from primary={}: {}", examination.primary(), diagnosis.description());
+            LOG.warn("Failing over from primary={}: {}", healthCheck.primary(), diagnosis.description());
             state.failoverRequestedAtMs = nowMs;
             failureDetector.requestPromotion(
                     new PromotionPlan(PromotionCause.AUTOMATIC_FAILOVER, PromotionTrigger.DEGRADED, attribution, ""),

@@ -55,7 +55,7 @@ public final class Candidacy {
      * @param oldForcedEpoch the newest forced epoch before this candidacy
      * @param offeredEpoch in a switchover, the epoch whose primary offered its role
      * @param epochStart the epoch start, so far without its replay position
-     * @param survey the latest statuses of the witnesses, by name
+     * @param poller the latest statuses of the witnesses, by name
      * @param lostWitnesses see {@link PromotionPlan}
      * @param earlierAnswers the answers to the check of a forced request
      * @param grantTimeout shared by this node's candidacies
@@ -67,7 +67,7 @@ public final class Candidacy {
             long oldForcedEpoch,
             long offeredEpoch,
             EpochStart epochStart,
-            Map<String, WitnessStatus> survey,
+            Map<String, WitnessStatus> poller,
             List<String> lostWitnesses,
             EarlierAnswers earlierAnswers,
             GrantTimeout grantTimeout,
@@ -116,7 +116,7 @@ public final class Candidacy {
         recordProgress();
         context.getWitnesses(inputs.oldWitnessGroup()).forEach(this::awaitForwardedSeal);
         if (!isForced()) {
-            gapCopy.catchUp(CopyPlan.createCatchUp(context, inputs.survey(), inputs.oldForcedEpoch()));
+            gapCopy.catchUp(CopyPlan.createCatchUp(context, inputs.poller(), inputs.oldForcedEpoch()));
         }
         scope.repeat(Recovery.RESEND_INTERVAL_MS, this::resendRequests);
     }
@@ -199,7 +199,7 @@ public final class Candidacy {
         sendSeals();
         if (isForced()) {
 
-            scope.schedule(Recovery.FORCED_SURVEY_MS - inputs.earlierAnswers().waitedMs(), this::selectReachableLog);
+            scope.schedule(Recovery.FORCED_POLL_MS - inputs.earlierAnswers().waitedMs(), this::selectReachableLog);
         }
     }
 
@@ -236,7 +236,7 @@ public final class Candidacy {
                 scope.request(
                         node,
                         context.createMessage().setLogSummaryQuery(LogSummaryQuery.getDefaultInstance()),
-                        Recovery.FORCED_SURVEY_MS,
+                        Recovery.FORCED_POLL_MS,
                         reply -> nodeLogs.put(node, reply.getLogSummary()),
                         () -> {});
             }
@@ -295,7 +295,7 @@ public final class Candidacy {
                     witness,
                     context.createMessage()
                             .setWitnessQuery(WitnessQuery.newBuilder().setLogOnly(true)),
-                    Recovery.FORCED_SURVEY_MS,
+                    Recovery.FORCED_POLL_MS,
                     reply -> unsealedStatuses.put(witness, reply.getWitnessStatus()),
                     () -> {});
         }

@@ -23,12 +23,12 @@ public final class CatchUp {
         this.context = context;
     }
 
-    /** Starts the copy from the witnesses of {@code survey}, unless this suspicion already has one. */
-    void start(Map<String, WitnessStatus> survey, long forcedEpoch) {
+    /** Starts the copy from the witnesses of {@code poller}, unless this suspicion already has one. */
+    void start(Map<String, WitnessStatus> poller, long forcedEpoch) {
         if (scope == null) {
             scope = context.createScope();
             copy = new GapCopy(context, scope, forcedEpoch);
-            copy.catchUp(CopyPlan.createCatchUp(context, survey, forcedEpoch));
+            copy.catchUp(CopyPlan.createCatchUp(context, poller, forcedEpoch));
         }
     }
 

@@ -38,9 +38,9 @@ record CopyPlan(LogSummary evidence, long committedPosition, List<Source> source
         }
     }
 
-    /** Plans the copy of the log that a seal of the witnesses of {@code survey} would now select. */
-    static CopyPlan createCatchUp(ShardContext context, Map<String, WitnessStatus> survey, long forcedEpoch) {
-        Map<String, WitnessStatus> current = new TreeMap<>(survey);
+    /** Plans the copy of the log that a seal of the witnesses of {@code poller} would now select. */
+    static CopyPlan createCatchUp(ShardContext context, Map<String, WitnessStatus> poller, long forcedEpoch) {
+        Map<String, WitnessStatus> current = new TreeMap<>(poller);
         current.values().removeIf(status -> !SealQuorum.isCurrent(status, forcedEpoch));
         if (current.isEmpty()) {
             return EMPTY;

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this node starts a candidacy. While the primary's heartbeats complete, it sends nothing. Otherwise it
- * surveys the witnesses, and starts one when a seal quorum answers and two of them report that the primary has exited, or has been silent for the failure timeout.
+ * polls the witnesses, and starts one when a seal quorum answers and two of them report that the primary has exited, or has been silent for the failure timeout.
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -44,13 +44,13 @@ public final class FailureDetector {
     private static final long RETRY_BACKOFF_MS = 500;
     private static final long REQUEST_LIFETIME_MS = 5_000;
     private static final long PREPARATION_LIFETIME_MS = 500;
-    /** How long a witness's notice keeps the survey running. By then the follower suspects a dead primary by itself. */
+    /** How long a witness's notice keeps the poll running. By then the follower suspects a dead primary by itself. */
     private static final long NOTICE_LIFETIME_MS = 500;
 
     private static final int MAX_DAMPING_FACTOR = 4;
     private static final long MAX_RECOVERY_ESTIMATE_MS = 10_000;
     private static final long WARNING_INTERVAL_MS = 10_000;
-    /** A follower of a working primary can be ahead of the survey's last answers. */
+    /** A follower of a working primary can be ahead of the poll's last answers. */
     private static final long WARNING_DELAY_MS = 1_000;
 
     /** After a restart of the witnesses, the time that the last primary gets to come back. */
@@ -79,7 +79,7 @@ public final class FailureDetector {
     private final ShardContext context;
     private final Scope scope;
     private final Host host;
-    private final Survey survey;
+    private final WitnessStatusPoller poller;
     private final CatchUp catchUp;
     private final DiskStallProbe diskProbe;
     private final RestoreEpochs restores;
@@ -113,7 +113,7 @@ public final class FailureDetector {
         this.host = host;
         restores = new RestoreEpochs(context);
         unsuspectedAtMs = context.getMonotonicMs();
-        survey = new Survey(context, scope, this::evaluateSurvey);
+        poller = new WitnessStatusPoller(context, scope, this::evaluatePoll);
         preconditions = new CandidacyPreconditions(context);
         peerHistories = new PeerHistories(context);
         catchUp = new CatchUp(context);
@@ -138,7 +138,7 @@ public final class FailureDetector {
     /** Handles an operator's request for a failover from {@code epoch}. */
     public void requestFailover(PromotionPlan plan, long epoch, Consumer<AdminResult> onReply) {
         if (plan.isForced()) {
-            new ForcedPrecheck(context, scope, survey, plan, onReply, answers -> {
+            new ForcedPrecheck(context, scope, poller, plan, onReply, answers -> {
                         precheckAnswers = answers;
                         requestPromotion(plan, epoch);
                     })
@@ -169,11 +169,11 @@ public final class FailureDetector {
         boolean wasSuspected = isPrimarySuspected();
         notifiedAtMs = context.getMonotonicMs();
         if (!wasSuspected) {
-            survey.poll();
+            poller.poll();
         }
         if (status.hasExitedMs()) {
-            survey.observeStatus(witness, status, notifiedAtMs);
-            evaluateSurvey();
+            poller.observeStatus(witness, status, notifiedAtMs);
+            evaluatePoll();
         }
     }
 
@@ -185,7 +185,7 @@ public final class FailureDetector {
 
     /** Reports that this process was running when it lost {@code epoch}, which lengthens the next failure timeout. */
     public void reportDeposed(long epoch) {
-        survey.reportDeposed(epoch);
+        poller.reportDeposed(epoch);
     }
 
     public void recordAbandonedEpoch(long epoch) {
@@ -195,7 +195,7 @@ public final class FailureDetector {
     /** Records an {@code epoch} that a router or a gateway knew before the witnesses confirmed this node's, which is no later. */
     public void recordObservedEpoch(long epoch) {
         recordAbandonedEpoch(epoch);
-        survey.recordObservedEpoch(epoch);
+        poller.recordObservedEpoch(epoch);
     }
 
     /**
@@ -211,31 +211,31 @@ public final class FailureDetector {
                 || (host.isFollower() && context.getMonotonicMs() - notifiedAtMs <= NOTICE_LIFETIME_MS);
     }
 
-    /** Keeps the survey current for a switchover, and returns why this node could not start a candidacy now. */
+    /** Keeps the poll current for a switchover, and returns why this node could not start a candidacy now. */
     Optional<String> prepareCandidacy(PromotionTrigger trigger) {
         boolean wasPrepared = isPreparing();
         preparedAtMs = context.getMonotonicMs();
         if (!wasPrepared) {
-            survey.poll();
+            poller.poll();
         }
         // A primary that is stopping, damaged or degraded gains nothing from a refusal.
         boolean isOptional = trigger == PromotionTrigger.OPERATOR_REQUEST || trigger == PromotionTrigger.PREFERRED_SITE;
-        boolean areCoordinatorsTooSlow = isOptional && !survey.probeQuorumWrite();
-        List<WitnessStatus> statuses = survey.getStatuses();
-        if (!SealQuorum.isSufficient(statuses, survey.getForcedEpoch())) {
+        boolean areCoordinatorsTooSlow = isOptional && !poller.probeQuorumWrite();
+        List<WitnessStatus> statuses = poller.getStatuses();
+        if (!SealQuorum.isSufficient(statuses, poller.getForcedEpoch())) {
             return Optional.of("it reaches no seal quorum of witnesses");
         }
-        if (survey.hasCurrentRecord() && !survey.listAwaitedGroups().isEmpty()) {
+        if (poller.hasCurrentRecord() && !poller.listAwaitedGroups().isEmpty()) {
 
             return Optional.of("it cannot tell yet which witness group is in use");
         }
-        if (survey.hasLiveCandidate(host.getKnownEpoch())) {
+        if (poller.hasLiveCandidate(host.getKnownEpoch())) {
             return Optional.of("another node's candidacy is in progress");
         }
-        if (survey.hasCurrentRecord() && areCoordinatorsTooSlow) {
+        if (poller.hasCurrentRecord() && areCoordinatorsTooSlow) {
             return Optional.of("the coordinators do not complete a write in time");
         }
-        return survey.hasCurrentRecord()
+        return poller.hasCurrentRecord()
                 ? preconditions.findBlocker(PromotionPlan.createAutomatic(PromotionCause.SWITCHOVER), statuses)
                 : Optional.of("it reaches no coordinator that has a quorum");
     }
@@ -248,7 +248,7 @@ public final class FailureDetector {
     public void warmUpWitness() {
         if (host.isFollower() && !isPrimarySuspected() && requestedPlan == null) {
             catchUp.stop();
-            catchUp.readSamplePages(scope, survey.getRecord().getWitnessGroup());
+            catchUp.readSamplePages(scope, poller.getRecord().getWitnessGroup());
         }
     }
 
@@ -270,19 +270,19 @@ public final class FailureDetector {
             peerHistories.clearHistories();
         }
         if (requestedPlan != null || isPreparing() || isPrimarySuspected()) {
-            survey.poll();
+            poller.poll();
         } else {
             behindEvidence = false;
             catchUp.stop();
         }
     }
 
-    private void evaluateSurvey() {
+    private void evaluatePoll() {
         dropExpiredRequest();
-        List<WitnessStatus> statuses = survey.getStatuses();
-        survey.setMissingRecord(Optional.empty());
+        List<WitnessStatus> statuses = poller.getStatuses();
+        poller.setMissingRecord(Optional.empty());
         if (host.suspectsPrimary()) {
-            context.forkDetector().observeWitnesses(context.describeHistory(), survey.listCurrentLogs());
+            context.forkDetector().observeWitnesses(context.describeHistory(), poller.listCurrentLogs());
         }
         if (requestedPlan != null
                 && !requestedPlan.isForced()
@@ -294,10 +294,10 @@ public final class FailureDetector {
             requestedPlan = null;
         }
         PromotionPlan plan = requestedPlan;
-        if (plan != null && plan.cause() == PromotionCause.SWITCHOVER && survey.hasLiveCandidate(requestedEpoch)) {
+        if (plan != null && plan.cause() == PromotionCause.SWITCHOVER && poller.hasLiveCandidate(requestedEpoch)) {
             plan = null;
         }
-        if (plan != null && plan.isForced() && survey.mayHaveLivePrimaryAfter(requestedEpoch, plan.witnessGroup())) {
+        if (plan != null && plan.isForced() && poller.mayHaveLivePrimaryAfter(requestedEpoch, plan.witnessGroup())) {
             plan = null;
         }
         boolean mayStartCandidacy = isPrimarySuspected() && context.getMonotonicMs() >= notBeforeMs;
@@ -305,16 +305,16 @@ public final class FailureDetector {
             plan = PromotionPlan.createAutomatic(PromotionCause.FORCED_FAILOVER);
         }
         if (plan == null && mayStartCandidacy) {
-            preconditions.reportRestoreBlockers(restores.listBlockingWitnesses(survey.getStatusesByWitness()));
+            preconditions.reportRestoreBlockers(restores.listBlockingWitnesses(poller.getStatusesByWitness()));
         }
         if (plan == null || !plan.isForced()) {
-            long forcedEpoch = survey.getForcedEpoch();
+            long forcedEpoch = poller.getForcedEpoch();
             if (!SealQuorum.isSufficient(statuses, forcedEpoch)) {
-                if (survey.hasUnfinishedForcedEpoch(host.getKnownEpoch())) {
+                if (poller.hasUnfinishedForcedEpoch(host.getKnownEpoch())) {
                     preconditions.reportUnfinishedForcedEpoch(forcedEpoch);
                 } else {
                     preconditions.reportReplacedWitnesses(
-                            survey.getMemberStatuses().listReplaced());
+                            poller.getMemberStatuses().listReplaced());
                 }
                 return;
             }
@@ -326,7 +326,7 @@ public final class FailureDetector {
                 if (evidence.getEndPosition() > 0
                         && Ancestry.compare(context.describeHistory(), evidence) == Ancestry.DESCENDANT
                         && !context.getState().getHeader().hasRestoredFrom()) {
-                    survey.setMissingRecord(Optional.of(context.getCommitted()));
+                    poller.setMissingRecord(Optional.of(context.getCommitted()));
                 }
                 warnBehindEvidence(evidence);
                 return;
@@ -336,12 +336,12 @@ public final class FailureDetector {
             plan = findAutomaticPlan(statuses);
         }
         if (plan != null
-                && survey.hasCurrentRecord()
+                && poller.hasCurrentRecord()
                 && (plan.isForced() || isWitnessGroupKnown())
                 && (plan.isForced() || !mayWitnessesLackCommits(statuses))
                 && preconditions.areMet(plan, statuses)) {
             requestedPlan = null;
-            challengedEpoch = survey.getHighestPromise().getEpoch();
+            challengedEpoch = poller.getHighestPromise().getEpoch();
             host.startElection(createInputs(plan, statuses));
         }
     }
@@ -354,8 +354,8 @@ public final class FailureDetector {
     }
 
     private boolean isWitnessGroupKnown() {
-        List<String> groups = survey.listAwaitedGroups();
-        if (!groups.isEmpty() && survey.haveOtherGroupsHadTime()) {
+        List<String> groups = poller.listAwaitedGroups();
+        if (!groups.isEmpty() && poller.haveOtherGroupsHadTime()) {
             preconditions.reportAwaitedGroups(groups);
         }
         return groups.isEmpty();
@@ -363,15 +363,15 @@ public final class FailureDetector {
 
     /** Restarted witnesses cannot prove that their disks are current. A candidacy would discard what another node has beyond them. */
     private boolean mayWitnessesLackCommits(List<WitnessStatus> statuses) {
-        SealAssumption assumption = SealQuorum.findAssumption(statuses, survey.getForcedEpoch());
+        SealAssumption assumption = SealQuorum.findAssumption(statuses, poller.getForcedEpoch());
         if (!isPrimarySuspected()
                 || assumption == SealAssumption.NO_ASSUMPTION
                 || assumption == SealAssumption.NEW_HISTORY) {
             return false;
         }
-        LogSummary evidence = SealQuorum.selectEvidence(statuses, survey.getForcedEpoch());
+        LogSummary evidence = SealQuorum.selectEvidence(statuses, poller.getForcedEpoch());
         Optional<Map.Entry<String, LogSummary>> nodeAhead =
-                peerHistories.findNodeAheadOf(evidence, survey.listCurrentLogs());
+                peerHistories.findNodeAheadOf(evidence, poller.listCurrentLogs());
         nodeAhead.ifPresent(entry -> preconditions.reportOldWitnessDisks(
                 evidence.getEndPosition(), entry.getKey(), entry.getValue().getEndPosition()));
         return nodeAhead.isPresent() || peerHistories.awaitsReports(context.getMonotonicMs() - unsuspectedAtMs);
@@ -385,7 +385,7 @@ public final class FailureDetector {
         if (host.suspectsPrimary() && context.forkDetector().isForked()) {
             preconditions.reportFork(context.getCommitted());
         } else if (host.suspectsPrimary()
-                && PeerHistories.isAheadOf(context.describeHistory(), evidence, survey.listCurrentLogs())) {
+                && PeerHistories.isAheadOf(context.describeHistory(), evidence, poller.listCurrentLogs())) {
             preconditions.reportOldWitnessDisks(
                     evidence.getEndPosition(),
                     context.getName(),
@@ -414,7 +414,7 @@ public final class FailureDetector {
     }
 
     private @Nullable PromotionPlan findAutomaticPlan(List<WitnessStatus> statuses) {
-        EpochGrant holder = survey.getHighestPromise();
+        EpochGrant holder = poller.getHighestPromise();
         boolean isNewCluster =
                 statuses.stream().allMatch(status -> status.getLog().getEndPosition() == 0);
         if (isNewCluster
@@ -453,7 +453,7 @@ public final class FailureDetector {
                 .filter(reportsDeath)
                 .count();
         if (deadCount < 2) {
-            survey.pollAtSilence(timeoutMs);
+            poller.pollAtSilence(timeoutMs);
             catchUpIfLikelyDead(silenceMs, holder, statuses);
             return null;
         }
@@ -464,7 +464,7 @@ public final class FailureDetector {
     /** A primary that still sends may be back before this node has applied its gap, and the standby's catch-up uses the wait. */
     private long estimateRecoveryMs(List<WitnessStatus> statuses) {
         long positionCount =
-                SealQuorum.selectEvidence(statuses, survey.getForcedEpoch()).getEndPosition()
+                SealQuorum.selectEvidence(statuses, poller.getForcedEpoch()).getEndPosition()
                         - context.getState().getApplied().getPosition();
         return Math.clamp(
                 positionCount * 1_000 / context.getSetting(Setting.RECOVERY_POSITIONS_PER_SECOND),
@@ -486,7 +486,7 @@ public final class FailureDetector {
         boolean isLikelyDead = silenceMs >= FailureTimeouts.getSuspicionMs(context.getTopology())
                 || statuses.stream().anyMatch(status -> reportsExit(status, holder, 0));
         if (getRank(holder.getNode()) == 0 && isLikelyDead) {
-            catchUp.start(survey.getStatusesByWitness(), survey.getForcedEpoch());
+            catchUp.start(poller.getStatusesByWitness(), poller.getForcedEpoch());
         }
     }
 
@@ -522,13 +522,13 @@ public final class FailureDetector {
     private Candidacy.Inputs createInputs(PromotionPlan plan, List<WitnessStatus> statuses) {
         long committedEpoch = Math.max(context.getCommitted().getEpoch(), peerHistories.getHighestEpoch());
         long issuedEpoch = Math.max(
-                survey.getRecord().getGrant().getEpoch(),
-                survey.getHighestPromise().getEpoch());
+                poller.getRecord().getGrant().getEpoch(),
+                poller.getHighestPromise().getEpoch());
         long epoch = restores.selectEpoch(
-                Math.max(survey.getHighestEpoch(), plan.isForced() ? committedEpoch : abandonedEpoch),
+                Math.max(poller.getHighestEpoch(), plan.isForced() ? committedEpoch : abandonedEpoch),
                 committedEpoch > issuedEpoch,
                 plan);
-        ShardRecord previous = survey.getRecord();
+        ShardRecord previous = poller.getRecord();
         checkState(
                 epoch > context.getState().getApplied().getEpoch(),
                 "The candidacy's epoch=%s does not exceed the applied epoch=%s",
@@ -540,8 +540,8 @@ public final class FailureDetector {
                         .setCandidacyId(context.environment().createRandomId())
                         .setNode(context.getName()))
                 .setWitnessGroup(plan.selectWitnessGroup(previous))
-                .setMembership(survey.getMemberStatuses().getMembership())
-                .setForcedEpoch(plan.isForced() ? epoch : survey.getForcedEpoch())
+                .setMembership(poller.getMemberStatuses().getMembership())
+                .setForcedEpoch(plan.isForced() ? epoch : poller.getForcedEpoch())
                 .build();
         long silenceMs =
                 statuses.stream().mapToLong(WitnessStatus::getSilenceMs).min().orElse(0);
@@ -550,18 +550,18 @@ public final class FailureDetector {
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
                 .setTrigger(plan.trigger())
-                .setRulesVersion(context.environment().clusterVersion().getVersionInForce())
+                .setRulesVersion(context.environment().clusterVersion().getVersionInEffect())
                 .setHistory(context.historyGuard().proposeHistory())
                 .setOldPrimary(
-                        survey.getHighestPromise().getEpoch() > 0
-                                ? survey.getHighestPromise().getNode()
+                        poller.getHighestPromise().getEpoch() > 0
+                                ? poller.getHighestPromise().getNode()
                                 : previous.getGrant().getNode())
                 .setAttribution(plan.attribution())
                 .setTimeline(RecoveryTimeline.newBuilder()
                         .setLastHeartbeatAtMs(nowMs - silenceMs)
                         .setDetectedAtMs(nowMs));
         if (!plan.isForced()) {
-            start.addAllSources(survey.listWaivedWitnesses());
+            start.addAllSources(poller.listWaivedWitnesses());
         }
         if (plan.trigger() == PromotionTrigger.OPERATOR_REQUEST) {
             start.setSetPinned(!context.isInPreferredSite(context.getName()));
@@ -569,10 +569,10 @@ public final class FailureDetector {
         return new Candidacy.Inputs(
                 record,
                 previous.getWitnessGroup(),
-                survey.getForcedEpoch(),
+                poller.getForcedEpoch(),
                 plan.cause() == PromotionCause.SWITCHOVER ? requestedEpoch : 0,
                 restores.addRestore(start.build(), plan),
-                survey.getStatusesByWitness(),
+                poller.getStatusesByWitness(),
                 plan.lostWitnesses(),
                 plan.isForced() && plan.trigger() == PromotionTrigger.OPERATOR_REQUEST
                         ? precheckAnswers

@@ -33,7 +33,7 @@ final class ForcedPrecheck {
 
     private final ShardContext context;
     private final Scope scope;
-    private final Survey survey;
+    private final WitnessStatusPoller poller;
     private final PromotionPlan plan;
     private final Consumer<AdminResult> onReply;
     private final Consumer<Candidacy.EarlierAnswers> onPassed;
@@ -47,13 +47,13 @@ final class ForcedPrecheck {
     ForcedPrecheck(
             ShardContext context,
             Scope scope,
-            Survey survey,
+            WitnessStatusPoller poller,
             PromotionPlan plan,
             Consumer<AdminResult> onReply,
             Consumer<Candidacy.EarlierAnswers> onPassed) {
         this.context = context;
         this.scope = scope;
-        this.survey = survey;
+        this.poller = poller;
         this.plan = plan;
         this.onReply = onReply;
         this.onPassed = onPassed;
@@ -61,7 +61,7 @@ final class ForcedPrecheck {
     }
 
     void queryLogs() {
-        survey.poll();
+        poller.poll();
         for (String witness : context.getProcessNames(ProcessKind.WITNESS)) {
             sendQuery(
                     witness,
@@ -118,7 +118,7 @@ final class ForcedPrecheck {
                     List.of()));
         }
         ForcedSelection selection = new ForcedSelection(context, statuses, nodeLogs);
-        ShardRecord recorded = survey.getRecord();
+        ShardRecord recorded = poller.getRecord();
         ForcedSources sources =
                 new ForcedSources(context, recorded.getWitnessGroup(), recorded.getMembership(), statuses, selection);
         return selection
@@ -137,6 +137,6 @@ final class ForcedPrecheck {
     }
 
     private String getGroupToInstall() {
-        return context.resolveWitnessGroup(plan.selectWitnessGroup(survey.getRecord()));
+        return context.resolveWitnessGroup(plan.selectWitnessGroup(poller.getRecord()));
     }
 }

@@ -9,7 +9,7 @@ import dev.payoutdb.core.proto.WitnessMembership;
 import dev.payoutdb.core.proto.WitnessStatus;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ledger.Ledger;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import dev.payoutdb.server.protocol.RecoverySources;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,7 @@ final class ForcedSources {
 
     /** Returns the group of the last epoch that this node has applied. */
     private static String getAppliedGroup(ShardContext context) {
-        LedgerBook ledgers = context.getState().getLedgers();
+        LedgerTable ledgers = context.getState().getLedgers();
         Ledger forced = ledgers.find(ledgers.getForcedEpoch());
         return context.resolveWitnessGroup(
                 forced == null ? "" : forced.getStart().getWitnessGroup());

@@ -69,7 +69,7 @@ final class MemberStatuses {
     }
 
     /**
-     * A seal tolerates one store that lacks commits. Three are old disks of the whole group, which the bank's log reveals. Beside
+     * A seal tolerates one store that lacks commits. Three are rolled-back disks of the whole group, which the bank's log reveals. Beside
      * a current one, two may be the originals of clones that still have the commits.
      */
     private boolean hasTwoOutdatedStores() {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** What the other nodes have committed. Records beyond the witnesses' evidence show that the witnesses run on old disks. */
+/** What the other nodes have committed. Records beyond the witnesses' evidence show that the witnesses run on rolled-back disks. */
 final class PeerHistories {
     /** Covers the reconnection of a running node to one that has just started, and its next report. */
     private static final long REPORT_TIMEOUT_MS = 3_000;

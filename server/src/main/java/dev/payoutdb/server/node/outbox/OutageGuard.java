@@ -145,7 +145,7 @@ public final class OutageGuard {
         return failingSinceMs != ABSENT_MS;
     }
 
-    /** Records a gateway's statement about the provider in force. */
+    /** Records a gateway's statement about the provider in effect. */
     public void recordAvailability(String gateway, BankAvailability availability) {
         observeSilence();
         if (availability.hasDurationMs()) {

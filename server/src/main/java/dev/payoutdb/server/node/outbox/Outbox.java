@@ -51,7 +51,7 @@ public final class Outbox implements StateListener {
     private final ShardState state;
     private final SendQueue queue;
     private final ReplacementGate replacements;
-    private final Supplier<String> providerInForce;
+    private final Supplier<String> providerInEffect;
 
     private final Pullers pullers;
     private final RefusalVerifier refusals;
@@ -70,12 +70,12 @@ public final class Outbox implements StateListener {
             ShardContext context,
             Scope scope,
             CommitLog commitLog,
-            Supplier<String> providerInForce,
+            Supplier<String> providerInEffect,
             OutageGuard outageGuard) {
         this.outageGuard = outageGuard;
         sizeLimit = new BatchSizeLimit();
         rejections = new RejectionPolicy(context.getTopology().getShardCount());
-        this.providerInForce = providerInForce;
+        this.providerInEffect = providerInEffect;
         this.context = context;
         this.scope = scope;
         scanTimer = new CoalescingTimer(scope::schedule);
@@ -142,7 +142,7 @@ public final class Outbox implements StateListener {
             return;
         }
         if (request.getPull().hasBankAvailability()
-                && request.getPull().getProvider().equals(providerInForce.get())) {
+                && request.getPull().getProvider().equals(providerInEffect.get())) {
             outageGuard.recordAvailability(gateway, request.getPull().getBankAvailability());
             outageGuard.recordPull();
         }
@@ -242,11 +242,11 @@ public final class Outbox implements StateListener {
             return;
         }
         // A new provider may have receipts of an earlier system.
-        if (!state.hasReadReceiptLog(providerInForce.get()) || !outageGuard.permitsBatch()) {
+        if (!state.hasReadReceiptLog(providerInEffect.get()) || !outageGuard.permitsBatch()) {
             return;
         }
         queue.setHeldPosition(outageGuard.getHeldPosition());
-        Puller puller = pullers.findNextSender(providerInForce.get());
+        Puller puller = pullers.findNextSender(providerInEffect.get());
         if (outageGuard.areSubmissionsDown()) {
             if (puller != null) {
                 appendTrialBatch(puller);
@@ -266,7 +266,7 @@ public final class Outbox implements StateListener {
                 return;
             }
             commitBatch(puller, keys, false);
-            puller = pullers.findNextSender(providerInForce.get());
+            puller = pullers.findNextSender(providerInEffect.get());
         }
     }
 

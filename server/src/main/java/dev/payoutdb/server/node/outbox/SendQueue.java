@@ -43,7 +43,7 @@ final class SendQueue implements RowListener {
     /** Payouts of the backlog that may overtake its oldest: those that became sendable after their commit, and those of an earlier epoch. */
     private final FairQueue overtaking = new FairQueue(MAX_FRESH_ENTRIES, _ -> {});
 
-    private final BacklogSurvey survey;
+    private final BacklogPoller poller;
     private final Deque<String> confirmedReplacements = new ArrayDeque<>();
 
     private final IsolationQueue isolated = new IsolationQueue();
@@ -68,13 +68,13 @@ final class SendQueue implements RowListener {
     private int overtakingBatchCount;
 
     /** Whether the backlog may have small runs that neither queue knows. */
-    private boolean needsSurvey = true;
+    private boolean needsPoll = true;
 
     /** The pending index has no entry at or before this position. */
     private long settledPosition;
 
     SendQueue(ShardState state, EventLoop loop, Scope scope, ReplacementGate replacements, LongSupplier wallClockMs) {
-        survey = new BacklogSurvey(loop, scope, state, overtaking, () -> backlogPosition);
+        poller = new BacklogPoller(loop, scope, state, overtaking, () -> backlogPosition);
         this.replacements = replacements;
         this.wallClockMs = wallClockMs;
         this.state = state;
@@ -135,7 +135,7 @@ final class SendQueue implements RowListener {
     void setHeldPosition(long position) {
         if (position < heldPosition) {
             addToBacklog(position + 1);
-            needsSurvey = true;
+            needsPoll = true;
         }
         heldPosition = position;
     }
@@ -198,9 +198,9 @@ final class SendQueue implements RowListener {
         int overtakingCount = backlogStartIndex - freshCount;
         readAhead(keys.size() - backlogCount - overtakingCount, overtakingCount, backlogCount);
         preventStarvation();
-        if (needsSurvey) {
-            needsSurvey = false;
-            survey.start(state.getApplied().getPosition());
+        if (needsPoll) {
+            needsPoll = false;
+            poller.start(state.getApplied().getPosition());
         }
         return keys;
     }

@@ -239,7 +239,7 @@ final class FileHold {
         Duration lead =
                 Duration.ofMillis(time.releaseAtMs() - holds.getCommitLog().getEstimatedTimeMs());
         boolean mayBeLost = file.getDeclaration().getSalvaged()
-                || mayRepeatLostOrders()
+                || mayRepeatLostActions()
                 || (time.releaseAtMs()
                                 <= home.context()
                                         .getState()
@@ -261,13 +261,13 @@ final class FileHold {
                                 MAX_LEAD_DAYS)));
     }
 
-    private boolean mayRepeatLostOrders() {
-        return home.context().getState().getLedgers().mayRepeatLostOrders();
+    private boolean mayRepeatLostActions() {
+        return home.context().getState().getLedgers().mayRepeatLostActions();
     }
 
     private boolean needsApproval(StoredRunHold hold, EmployerSettings settings) {
         // The lost records may have had this file, with its cancellation or with the totals that required its approval.
-        boolean mayBeRepeated = (time.releaseAtMs() != 0 || settings.hasApprovalThresholds()) && mayRepeatLostOrders();
+        boolean mayBeRepeated = (time.releaseAtMs() != 0 || settings.hasApprovalThresholds()) && mayRepeatLostActions();
         return mayBeRepeated
                 || (hold.getOpenIdsCount() > 0 && hold.getNeedsApproval())
                 || (settings.hasApprovalThresholds()

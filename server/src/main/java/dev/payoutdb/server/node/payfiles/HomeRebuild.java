@@ -78,7 +78,7 @@ final class HomeRebuild {
         homes.rows.queueTask(1, () -> homes.holds.getBook().completeUnapprovedList(""));
     }
 
-    /** The bank's log reveals old disks only to the shards of a lost payout's key and account, which need not include this one. */
+    /** The bank's log reveals rolled-back disks only to the shards of a lost payout's key and account, which need not include this one. */
     private void checkForLostFiles(Ledger ledger) {
         long epoch = context.getCommitted().getEpoch();
         PayoutScan newestPayouts = PayoutScan.newBuilder()

@@ -19,7 +19,7 @@ import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.core.proto.WageReply.Wage;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import dev.payoutdb.server.node.shard.ShardContext;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,7 @@ final class WageImport {
 
     /** Returns the epoch after which the claims must have been rebuilt: the last that lost files, 1 after an upgrade, or 0. */
     long getRequiredEpoch() {
-        LedgerBook ledgers = context.getState().getLedgers();
+        LedgerTable ledgers = context.getState().getLedgers();
         boolean precedesFiles = homes.isHome(Employers.DEFAULT)
                 && ledgers.getAll().stream()
                         .findFirst()

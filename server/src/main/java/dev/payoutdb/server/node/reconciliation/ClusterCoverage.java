@@ -5,7 +5,7 @@ import dev.payoutdb.server.node.outbox.OutageGuard;
 import dev.payoutdb.server.node.shard.ShardContext;
 
 /**
- * Has the log of the bank in force read after an outage. A manual payment that names another account than its payout reaches this
+ * Has the log of the bank in effect read after an outage. A manual payment that names another account than its payout reaches this
  * shard only through the shard of its key, so the other shards must read the log too.
  */
 final class ClusterCoverage implements OutageGuard.LogReader {

@@ -73,7 +73,7 @@ final class ForcedRecovery {
                 || ledgers.isEmpty()
                 || !context.getState()
                         .getConfiguration()
-                        .isSurveyedAfter(context.getState().getLedgers().getForcedEpoch())
+                        .isPolledAfter(context.getState().getLedgers().getForcedEpoch())
                 || !context.getState().getLedgers().areAllReconciled()) {
             return;
         }
@@ -134,7 +134,7 @@ final class ForcedRecovery {
                         (provider, page) -> ReceiptLag.reportWait(sink, context, provider, page, sinceMs)));
     }
 
-    /** The unknown range may have changed the provider, so the one in force is not enough. */
+    /** The unknown range may have changed the provider, so the one in effect is not enough. */
     private List<String> listBanks(List<Ledger> ledgers) {
         return context.getState()
                 .getConfiguration()

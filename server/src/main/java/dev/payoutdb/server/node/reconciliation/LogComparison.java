@@ -9,7 +9,7 @@ import dev.payoutdb.core.proto.ReceiptScan;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ledger.Ledger;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class LogComparison {
     }
 
     private void compareIfNeeded() {
-        LedgerBook book = context.getState().getLedgers();
+        LedgerTable book = context.getState().getLedgers();
         List<Ledger> ledgers = book.getAll().stream()
                 .filter(ledger -> needsComparison(ledger) || (!ledger.isCompared() && book.followsEarlierRules(ledger)))
                 .toList();

@@ -339,7 +339,7 @@ final class ReceiptLogFollower {
     private String getClosedAccountRemedy(String provider) {
         boolean isRequiredByLedger = state.getLedgers().getOpen().stream()
                 .filter(ledger -> ledger.hasOpenAssumption() || (ledger.isForced() && !ledger.areReceiptsRead()))
-                .anyMatch(ledger -> state.getConfiguration().wasInForceSince(provider, ledger.getEndPosition()));
+                .anyMatch(ledger -> state.getConfiguration().wasInEffectSince(provider, ledger.getEndPosition()));
         return isRequiredByLedger
                 ? "This bank was in force, so its log is needed even if no topology file lists it. If it has closed the account, it must serve the log once more, or you must serve a complete copy. As the last resort, waive it with 'payoutdb ledger waive-bank'. See 'A closed bank account' in docs/deployment.md."
                 : "Remove a bank that has closed the account from provider.retired.";

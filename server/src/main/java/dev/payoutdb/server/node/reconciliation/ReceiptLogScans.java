@@ -74,7 +74,7 @@ final class ReceiptLogScans {
     /** The providers whose last page stated that they change their entries. */
     private final Set<String> changingProviders = new HashSet<>();
 
-    /** The first position of the bank in force at the last scan, and the monotonic time of the first scan since. */
+    /** The first position of the bank in effect at the last scan, and the monotonic time of the first scan since. */
     private long termFirstPosition = -1;
 
     private long termObservedAtMs;
@@ -186,7 +186,7 @@ final class ReceiptLogScans {
         new Scan(provider, isObsolete, onFinished).start(ReceiptLogCursor.getDefaultInstance(), false);
     }
 
-    /** Returns whether {@code provider} is of the bank in force, which gets no batch until its log has been read. */
+    /** Returns whether {@code provider} is of the bank in effect, which gets no batch until its log has been read. */
     boolean awaitsFirstRead(String provider) {
         Configuration configuration = state.getConfiguration();
         return configuration.listSameBank(provider).contains(configuration.getProvider())
@@ -203,7 +203,7 @@ final class ReceiptLogScans {
                         || (page.getLogCursor().getOffset() > 0 && verifier.hasUnexplainedReceipts()));
     }
 
-    /** Returns the time from which the first read of the bank in force waits for the lag bound. */
+    /** Returns the time from which the first read of the bank in effect waits for the lag bound. */
     long getTermObservedAtMs() {
         long firstPosition = state.getConfiguration().getBankFirstPosition();
         if (firstPosition != termFirstPosition) {

@@ -147,7 +147,7 @@ final class ReceiptLookups {
         if (payouts.isEmpty()) {
             scope.schedule(0, next);
         } else {
-            // A retired provider that does not answer must not hold up the payouts of the one in force.
+            // A retired provider that does not answer must not hold up the payouts of the one in effect.
             lookUpByProvider(groupByProvider(payouts, failedProviders), failedProviders, () -> {
                 if (failedProviders.contains(state.getConfiguration().getProvider())) {
                     onFinished.accept(false);

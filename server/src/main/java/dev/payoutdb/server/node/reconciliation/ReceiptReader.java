@@ -153,7 +153,7 @@ final class ReceiptReader {
         return transfer;
     }
 
-    /** Reads from the provider in force. {@code onFinished} learns whether every page was read. */
+    /** Reads from the provider in effect. {@code onFinished} learns whether every page was read. */
     void readProvider(ReceiptRead read, Consumer<List<Receipt>> onPage, Consumer<Boolean> onFinished) {
         readProvider(context.getState().getConfiguration().getProvider(), read, onPage, onFinished);
     }

@@ -285,7 +285,7 @@ public final class Reconciler implements StateListener {
                 ledger.isEmpty() || !context.getTopology().isManualSignOff();
             default -> !context.getTopology().isManualSignOff();
         };
-        if (ledger.mayHaveLostOrders() || ledger.hasOpenAssumption()) {
+        if (ledger.mayHaveLostActions() || ledger.hasOpenAssumption()) {
             return;
         }
         // Without this wait, a sign-off while no gateway is up would freeze paid entries as unresolved.

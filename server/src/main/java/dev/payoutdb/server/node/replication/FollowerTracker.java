@@ -305,7 +305,7 @@ public final class FollowerTracker {
         boolean areAllSitesLost =
                 lostSites.containsAll(configuration.getNodeSites().values());
         configuration.getNodeSites().forEach((node, site) -> {
-            // A follower that disputes the sites may not be where the values in force have it.
+            // A follower that disputes the sites may not be where the committed values have it.
             boolean agrees = node.equals(context.getName())
                     || getReport(node).getNodeSitesHash() == configuration.getNodeSitesHash();
             if (areAllSitesLost ? node.equals(context.getName()) : !lostSites.contains(site)) {

@@ -152,7 +152,7 @@ public final class SnapshotLoader implements StateTransfer.Listener {
     @Override
     public boolean canInstall(LogPoint applied) {
         LogPoint committed = context.getCommitted();
-        // The source may have restarted from an old disk since it asked for the load.
+        // The source may have restarted from a rolled-back disk since it asked for the load.
         boolean isAhead = applied.getPosition() > committed.getPosition() && applied.getEpoch() >= committed.getEpoch();
         return isAhead
                 || (context.stateMachine().isRepairing()

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ForkDetector {
     private static final int WITNESS_QUORUM = 2;
 
-    /** Outlasts the statuses of a survey, which can predate the records that this node has committed since. */
+    /** Outlasts the statuses of a poll, which can predate the records that this node has committed since. */
     private static final long PROOF_DELAY_MS = 1_000;
 
     private final Supplier<LogPoint> committed;
@@ -59,7 +59,7 @@ public final class ForkDetector {
             proven |= clockMs.getAsLong() - foundAtMs >= PROOF_DELAY_MS;
         } else if (relatedCount >= WITNESS_QUORUM) {
             compared = true;
-            // Witnesses on old disks are ancestors of both sides of a fork, so only a log that has this history
+            // Witnesses on rolled-back disks are ancestors of both sides of a fork, so only a log that has this history
             // withdraws a finding.
             forkEnd = witnessLogs.stream().anyMatch(log -> Ancestry.compare(history, log) == Ancestry.ANCESTOR)
                     ? null

@@ -20,7 +20,7 @@ public final class ReceiptLag {
         if (page.hasReceiptLagBoundMs()) {
             return page.getReceiptLagBoundMs();
         }
-        // The value in force can be as old as a backup, so a higher one in this node's file counts too.
+        // The value in effect can be as old as a backup, so a higher one in this node's file counts too.
         return Math.max(
                 Math.max(
                         context.getSetting(Setting.RECEIPT_LAG_BOUND_MS),

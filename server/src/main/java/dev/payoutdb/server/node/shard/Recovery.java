@@ -35,7 +35,7 @@ public final class Recovery {
          * and batches. The gateways' fence and digests are requested meanwhile, and writes and pulls are held.
          */
         APPLYING_TAIL,
-        /** A shard without values in force commits its first ones. The primary is active after this phase. */
+        /** A shard without committed values commits its first ones. The primary is active after this phase. */
         CONFIGURING,
         /** Ends when no batch of an older epoch can begin to be written. Compares the open batches' receipts by key. */
         FENCING,
@@ -57,7 +57,7 @@ public final class Recovery {
     public static final long STALL_TIMEOUT_MS = 4_000;
 
     /** SEALING: how long a forced failover waits for logs. */
-    public static final long FORCED_SURVEY_MS = 1_500;
+    public static final long FORCED_POLL_MS = 1_500;
 
     /** RECOVERING_BODIES: how long after the seal missing bodies wait for a first message of each witness and follower. */
     public static final long SOURCE_DISCOVERY_TIMEOUT_MS = 700;

@@ -75,7 +75,7 @@ public record ShardContext(
         return getLog().getPointAt(position);
     }
 
-    /** Returns this node's topology, with the shard's values in force in place of those of its file. */
+    /** Returns this node's topology, with the shard's committed values in place of those of its file. */
     public Topology getTopology() {
         return getState().getConfiguration().overrideTopology(environment.getTopology(), shard);
     }

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's values in force, and the providers that got its batches.  */
+/** A shard's committed values, and the providers that got its batches.  */
 public final class Configuration {
     private final StoredConfiguration stored;
     private final Map<String, String> nodeSites;
@@ -111,7 +111,7 @@ public final class Configuration {
         return stored.getCurrent();
     }
 
-    /** Returns {@code file} with the values in force in place of its own. */
+    /** Returns {@code file} with the committed values in place of its own. */
     public Topology overrideTopology(Topology file, int shard) {
         if (lastOverridden == null || !file.equals(lastFile)) {
             lastFile = file;
@@ -129,7 +129,7 @@ public final class Configuration {
         return nodeSitesHash;
     }
 
-    /** Returns the provider in force. */
+    /** Returns the provider in effect. */
     public String getProvider() {
         return getProviderAt(Long.MAX_VALUE);
     }
@@ -144,7 +144,7 @@ public final class Configuration {
         return "";
     }
 
-    /** Returns the position from which the bank of the provider in force has got every batch. */
+    /** Returns the position from which the bank of the provider in effect has got every batch. */
     public long getBankFirstPosition() {
         List<String> bank = listSameBank(getProvider());
         return stored.getProviderTermsList().reversed().stream()
@@ -163,12 +163,12 @@ public final class Configuration {
     }
 
     /** Returns whether {@link #listBanksSince} reflects what the files said after the start of {@code forcedEpoch}. */
-    public boolean isSurveyedAfter(long forcedEpoch) {
+    public boolean isPolledAfter(long forcedEpoch) {
         return getRecord().getForcedEpoch() >= forcedEpoch;
     }
 
     /** Returns whether {@link #listBanksSince} has the bank of {@code provider} even if no topology file names it. */
-    public boolean wasInForceSince(String provider, long position) {
+    public boolean wasInEffectSince(String provider, long position) {
         List<String> bank = listSameBank(provider);
         return bank.contains(getProviderAt(position))
                 || stored.getProviderTermsList().stream()

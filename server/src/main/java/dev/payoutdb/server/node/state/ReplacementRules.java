@@ -12,7 +12,7 @@ import dev.payoutdb.core.proto.PayoutEvidence;
 import dev.payoutdb.core.proto.StoredPayRun;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.ledger.Ledger;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +54,7 @@ public final class ReplacementRules {
     /** The part of {@link #findRefusal} that reads only the chain of {@code original}, and not the history of its account. */
     static Optional<String> findChainRefusal(ShardState state, StoredPayoutOrBuilder original, String replacementKey) {
         String key = original.getEvidence().getIdempotencyKey();
-        if (PayoutRules.isProvenUnsent(original) && state.ledgers.awaitsLostOrders()) {
+        if (PayoutRules.isProvenUnsent(original) && state.ledgers.awaitsLostActions()) {
             return Optional.of(
                     "The payout %s has state=pending. If its cancellation was lost, cancel it again and then repeat this request. Without the repetition, the worker gets neither payout."
                             .formatted(key));
@@ -74,7 +74,7 @@ public final class ReplacementRules {
      */
     public static Optional<String> findPayRunRefusal(ShardState state, String replacementKey, String payRunId) {
         if (!isCancelled(state, payRunId)
-                || state.ledgers.mayRepeatLostOrders()
+                || state.ledgers.mayRepeatLostActions()
                 || state.ledgers.isWithheld(replacementKey)) {
             return Optional.empty();
         }
@@ -285,7 +285,7 @@ public final class ReplacementRules {
     }
 
     /** Skips the ledgers whose work {@code forced} took over: those of disproved epochs and of interrupted restores. */
-    private static boolean mayRebuildEarlierRules(LedgerBook book, Ledger forced) {
+    private static boolean mayRebuildEarlierRules(LedgerTable book, Ledger forced) {
         return book.getAll().stream()
                 .filter(other -> other.getEpoch() < forced.getEpoch())
                 .filter(other -> Ledger.isOfEarlierRules(other)

@@ -26,7 +26,7 @@ public final class RequestRules {
         // it.
         boolean isDeferred = lifecycle.isQueued()
                 ? state.defersCancellations()
-                : lifecycle.isOpen() && state.getLedgers().mayRepeatLostOrders();
+                : lifecycle.isOpen() && state.getLedgers().mayRepeatLostActions();
         return Optional.of(
                 isDeferred ? new PayoutEvent.CancellationDeferred(requester) : new PayoutEvent.Cancelled(requester));
     }
@@ -64,7 +64,7 @@ public final class RequestRules {
 
     /** Returns whether {@code payout} may look unsent only because its batch and its resolution are lost, and it has no receipt. */
     private static boolean mayLackResolution(ShardState state, StoredPayoutOrBuilder payout) {
-        return state.getLedgers().awaitsLostOrders()
+        return state.getLedgers().awaitsLostActions()
                 && (state.isCancellable(payout) || isStoppedSinceLoss(state, payout));
     }
 

@@ -44,7 +44,7 @@ final class ShardActions {
                         && payout.getGapStatus() != GapStatus.UNRESOLVED
                         && !state.isHeld(payout)
                         && !(state.getHeader().getOutboxPaused()
-                                && state.getLedgers().awaitsLostOrders()));
+                                && state.getLedgers().awaitsLostActions()));
     }
 
     private static void addResolution(

@@ -2,7 +2,7 @@ package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.proto.Blocker;
 import dev.payoutdb.server.node.state.ledger.Ledger;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +25,7 @@ final class ShardAdmission {
         if (state.isReloading() || (state.repairing && needsIntactStore(operation))) {
             return Optional.of(Blocker.STATE_UNAVAILABLE);
         }
-        LedgerBook ledgers = state.getLedgers();
+        LedgerTable ledgers = state.getLedgers();
         return switch (operation) {
             case READ_ROWS ->
                 state.getHeader().getFirstBodilessPosition() != 0
@@ -57,7 +57,7 @@ final class ShardAdmission {
         return state.getHeader().getOutboxPaused() ? Optional.of(Blocker.OUTBOX_PAUSED) : Optional.empty();
     }
 
-    private static Optional<Blocker> findLedgerBlocker(LedgerBook ledgers, Set<Blocker> relevantBlockers) {
+    private static Optional<Blocker> findLedgerBlocker(LedgerTable ledgers, Set<Blocker> relevantBlockers) {
         if (ledgers.areAllSignedOff()) {
             return Optional.empty();
         }

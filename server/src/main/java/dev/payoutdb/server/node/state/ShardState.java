@@ -28,7 +28,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.core.proto.Total;
 import dev.payoutdb.core.runtime.EventLoop;
 import dev.payoutdb.core.version.VersionRange;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import dev.payoutdb.server.node.state.ledger.SalvageTable;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.server.node.state.migration.StateMigration;
@@ -76,7 +76,7 @@ public final class ShardState implements StateView {
     public boolean repairing;
 
     public StateTables tables;
-    public LedgerBook ledgers;
+    public LedgerTable ledgers;
     public NavigableMap<Long, StoredBatch> openBatches;
 
     public ShardState(KeyValueStore store, String clusterId, int shard) {
@@ -146,7 +146,7 @@ public final class ShardState implements StateView {
     private void load() {
         tables = new StateTables(store, clusterId, shard);
         checkRulesVersion(tables.header.getRulesVersion());
-        ledgers = new LedgerBook(tables.ledgers, getApplied().getPosition());
+        ledgers = new LedgerTable(tables.ledgers, getApplied().getPosition());
         openBatches = tables.batches.scanAll();
     }
 
@@ -431,7 +431,7 @@ public final class ShardState implements StateView {
     }
 
     /**
-     * Returns whether the bank of {@code provider} is in force, and its receipt log has been read to its end since it came into
+     * Returns whether the bank of {@code provider} is in effect, and its receipt log has been read to its end since it came into
      * force. Another system may have used the bank between two of its terms.
      */
     public boolean hasReadReceiptLog(String provider) {
@@ -444,7 +444,7 @@ public final class ShardState implements StateView {
                                 progress.getHasReachedEnd() && progress.getReadAfterPosition() >= bankFirstPosition);
     }
 
-    public LedgerBook getLedgers() {
+    public LedgerTable getLedgers() {
         return ledgers;
     }
 

@@ -142,7 +142,7 @@ public final class PayoutAppender implements RowListener {
                             .formatted(unclaimed.getEvidence().getIdempotencyKey()));
         }
         String originalPayRunId = ReplacementRules.getPossiblePayRunId(state, original);
-        if (joinsPayRun || originalPayRunId.isEmpty() || !state.getLedgers().mayRepeatLostOrders()) {
+        if (joinsPayRun || originalPayRunId.isEmpty() || !state.getLedgers().mayRepeatLostActions()) {
             return Optional.empty();
         }
         return Optional.of(

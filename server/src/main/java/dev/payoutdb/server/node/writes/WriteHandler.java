@@ -110,7 +110,7 @@ public final class WriteHandler {
                         : reply.setWriteReply(WriteReply.newBuilder().setStatus(status)));
     }
 
-    /** After a forced failover, a restore or a start from old disks, a key without a payout may have been paid. */
+    /** After a forced failover, a restore or a start from rolled-back disks, a key without a payout may have been paid. */
     private boolean acceptsRequest(Envelope request) {
         boolean awaitsPaymentClaims = request.hasWriteRequest() && !hasAllPaymentClaims.getAsBoolean();
         return commitLog.acceptsWrites()

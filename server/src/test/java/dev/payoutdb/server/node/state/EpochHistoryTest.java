@@ -9,7 +9,7 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.SealAssumption;
 import dev.payoutdb.core.proto.StoredLedger;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import dev.payoutdb.server.node.state.ledger.TokenCheck;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.RocksKeyValueStore;
@@ -24,7 +24,7 @@ class EpochHistoryTest {
     private static final LogPoint APPLIED = createPoint(4, 200);
 
     private KeyValueStore store;
-    private LedgerBook history;
+    private LedgerTable history;
 
     @BeforeEach
     void createHistory(@TempDir Path directory) {
@@ -68,7 +68,7 @@ class EpochHistoryTest {
 
     /** Epoch 5 started on disks that were copied at position 200, while epoch 4 went on. */
     @Test
-    void reportsTokensBeyondOldDisksAsLost() {
+    void reportsTokensBeyondRolledBackDisksAsLost() {
         LogPoint applied = new Epoch(6, 66).createPoint(300);
         history.add(StoredLedger.newBuilder()
                 .setNewEpoch(5)

@@ -69,7 +69,7 @@ public final class StateMachine {
                 environment.getTopology().getClusterId(),
                 shard,
                 environment.clusterVersion().getSupported().newest());
-        if (state.getHeader().getRulesVersion() > environment.clusterVersion().getVersionInForce()) {
+        if (state.getHeader().getRulesVersion() > environment.clusterVersion().getVersionInEffect()) {
             // The state is from a backup, which was taken after the finalization.
             environment.clusterVersion().finalizeVersion(state.getHeader().getRulesVersion());
         }

@@ -78,7 +78,7 @@ public final class Ledger {
      * Returns whether acknowledged orders may be missing before the epoch start. An empty witness proves nothing, and neither
      * does a clean receipt log.
      */
-    public boolean mayHaveLostOrders() {
+    public boolean mayHaveLostActions() {
         return isForced()
                 || row.getWaivedProvidersCount() > 0
                 || (getStart().getAssumption() == SealAssumption.EMPTY_WITNESS && getSupersedingEpoch() == 0);

@@ -203,7 +203,7 @@ final class LegacyLedgerTransitions {
         state.getLedgers().signOff(ledger, stamp.timestampMs(), action.getAttribution());
         if (wasOpen
                 && ledger.isSignedOff()
-                && ledger.mayHaveLostOrders()
+                && ledger.mayHaveLostActions()
                 && rows.getHeader().getOutboxPaused()
                 && rules.usesRulesOfVersion4()) {
             ledger.row.setAwaitsResume(true);

@@ -44,7 +44,7 @@ final class LegacyReplacementTransitions {
                             LegacyPayoutRules.replacesDisputedPayout(evidence, state::findPayoutView));
         }
         if (original.getCancellationSuperseded()
-                && state.getLedgers().mayRepeatLostOrders()
+                && state.getLedgers().mayRepeatLostActions()
                 && evidence.getPayRunId().equals(original.getEvidence().getPayRunId())) {
             // This may repeat a replacement for which the lost cancellation of its pay run was too late.
             payout.setCancellationSuperseded(true);

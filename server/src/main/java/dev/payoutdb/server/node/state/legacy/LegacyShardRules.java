@@ -51,7 +51,7 @@ final class LegacyShardRules {
     boolean permitsResolution(StoredPayoutOrBuilder payout, Resolution resolution) {
         long expectedVersion = resolution.getExpectedVersion();
         boolean mayLackResolution =
-                state.getLedgers().awaitsLostOrders() && (isCancellable(payout) || isStoppedSinceLoss(payout));
+                state.getLedgers().awaitsLostActions() && (isCancellable(payout) || isStoppedSinceLoss(payout));
         return (getVersion(payout) == expectedVersion
                         || (mayLackResolution && state.getLedgers().mayBeLostVersion(expectedVersion)))
                 && (mayLackResolution || LegacyPayoutRules.permitsResolution(payout, resolution.getState()));

@@ -227,7 +227,7 @@ final class LedgerTransitions {
         state.getLedgers().signOff(ledger, stamp.timestampMs(), action.getAttribution());
         if (wasOpen
                 && ledger.isSignedOff()
-                && ledger.mayHaveLostOrders()
+                && ledger.mayHaveLostActions()
                 && rows.getHeader().getOutboxPaused()) {
             ledger.row.setAwaitsResume(true);
         }

@@ -12,7 +12,7 @@ import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ReplacementRules;
 import dev.payoutdb.server.node.state.ShardState;
-import dev.payoutdb.server.node.state.ledger.LedgerBook;
+import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.RecordStamp;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class ReplacementTransitions {
     /** Links the new payout of {@code evidence} to the one that it replaces, and returns its first state. */
     PayoutLifecycle linkNewPayout(PayoutEvidence evidence, RecordStamp stamp) {
         String key = evidence.getIdempotencyKey();
-        LedgerBook ledgers = state.getLedgers();
+        LedgerTable ledgers = state.getLedgers();
         boolean isKeyWithheld = ledgers.isWithheld(key);
         boolean isAccountWithheld = ledgers.isAccountWithheld(evidence.getAccountId());
         // The receipt of a rebuilt payout follows in the next record. Until then it must not look unsent.
@@ -45,7 +45,7 @@ final class ReplacementTransitions {
         }
         Decisions inherited = Decisions.NONE;
         if (original != null) {
-            boolean mayRepeatLostRequest = ledgers.mayRepeatLostOrders()
+            boolean mayRepeatLostRequest = ledgers.mayRepeatLostActions()
                     && evidence.getPayRunId().equals(original.getEvidence().getPayRunId());
             inherited = updater.applyEvent(original, new PayoutEvent.Replaced(key), stamp)
                     .after()

@@ -104,7 +104,7 @@ final class ShardRules {
                         "Payments wait for reconciliation.",
                         "See what it waits for: payoutdb ledger list --open");
             }
-            if (status.getAwaitsLostOrders()) {
+            if (status.getAwaitsLostActions()) {
                 addProblem(
                         shard,
                         "outbox_paused",

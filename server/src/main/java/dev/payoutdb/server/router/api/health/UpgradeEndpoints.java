@@ -43,7 +43,7 @@ public final class UpgradeEndpoints {
                     int version = request.clusterVersion();
                     checkVersion(status, version);
                     exchange.recordChange();
-                    if (version > environment.clusterVersion().getVersionInForce()) {
+                    if (version > environment.clusterVersion().getVersionInEffect()) {
                         LOG.info(
                                 "Finalizing cluster_version={}: actor={} reason={}",
                                 version,
@@ -112,7 +112,7 @@ public final class UpgradeEndpoints {
         JsonValues.writeOptionalNumber(json, "oldest_version", view.isReachable(), versions.getOldestSupported());
         JsonValues.writeOptionalNumber(json, "newest_version", view.isReachable(), versions.getNewestSupported());
         JsonValues.writeOptionalNumber(
-                json, "cluster_version", view.isReachable(), ClusterVersion.getVersionInForce(versions));
+                json, "cluster_version", view.isReachable(), ClusterVersion.getVersionInEffect(versions));
         json.writeEndObject();
     }
 

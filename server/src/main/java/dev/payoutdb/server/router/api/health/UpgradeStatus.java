@@ -29,7 +29,7 @@ record UpgradeStatus(List<ProcessView> processes, List<ShardView> shards) {
 
     int getClusterVersion() {
         return streamAnnouncements()
-                .mapToInt(ClusterVersion::getVersionInForce)
+                .mapToInt(ClusterVersion::getVersionInEffect)
                 .max()
                 .orElseThrow();
     }
@@ -44,7 +44,7 @@ record UpgradeStatus(List<ProcessView> processes, List<ShardView> shards) {
 
     State getState() {
         int version = getClusterVersion();
-        if (streamAnnouncements().anyMatch(announcement -> ClusterVersion.getVersionInForce(announcement) < version)
+        if (streamAnnouncements().anyMatch(announcement -> ClusterVersion.getVersionInEffect(announcement) < version)
                 || shards.stream()
                         .flatMap(shard -> shard.confirmedStatus().stream())
                         .anyMatch(status -> status.getRulesVersion() < version)) {
@@ -72,7 +72,7 @@ record UpgradeStatus(List<ProcessView> processes, List<ShardView> shards) {
         return processes.stream()
                 .filter(view -> view.process().kind() != ProcessKind.ROUTER)
                 .flatMap(view -> view.report().stream())
-                .anyMatch(report -> ClusterVersion.getVersionInForce(report.getClusterVersion()) >= version);
+                .anyMatch(report -> ClusterVersion.getVersionInEffect(report.getClusterVersion()) >= version);
     }
 
     void reportConditions(Conditions.Sink sink) {

@@ -8,7 +8,7 @@ import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.Query;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,11 +29,11 @@ public final class ChangeFeedEndpoint {
     }
 
     private final AdminClient client;
-    private final PayoutWriter payoutWriter;
+    private final PayoutSerializer payoutWriter;
 
     public ChangeFeedEndpoint(AdminClient client) {
         this.client = client;
-        payoutWriter = new PayoutWriter(client.getTopology().getShardMap());
+        payoutWriter = new PayoutSerializer(client.getTopology().getShardMap());
     }
 
     public void listChanges(Exchange exchange) {

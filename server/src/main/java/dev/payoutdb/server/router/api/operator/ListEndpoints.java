@@ -19,7 +19,7 @@ import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.Query;
 import dev.payoutdb.server.router.api.operator.ShardListing.Entry;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,11 +35,11 @@ public final class ListEndpoints {
             PayoutState.CANCELLED);
 
     private final AdminClient client;
-    private final PayoutWriter payoutWriter;
+    private final PayoutSerializer payoutWriter;
 
     public ListEndpoints(AdminClient client) {
         this.client = client;
-        this.payoutWriter = new PayoutWriter(client.getTopology().getShardMap());
+        this.payoutWriter = new PayoutSerializer(client.getTopology().getShardMap());
     }
 
     public void listPayouts(Exchange exchange) {

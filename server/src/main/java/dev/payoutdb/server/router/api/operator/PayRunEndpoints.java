@@ -121,7 +121,7 @@ public final class PayRunEndpoints {
         ShardReplies.askAllShards(
                         client,
                         shard -> calls.readTotals(shard).onSuccess(reply -> {
-                            if (PayRunView.isKnown(reply) || reply.getAwaitsLostOrders()) {
+                            if (PayRunView.isKnown(reply) || reply.getAwaitsLostActions()) {
                                 known.tryComplete();
                             }
                         }))

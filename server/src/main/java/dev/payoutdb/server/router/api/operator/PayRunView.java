@@ -57,7 +57,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
 
     private boolean mayHaveLostRows() {
         return sumCounts(StoredPayRun::getPayoutCount) == 0
-                || awaitsLostOrders()
+                || awaitsLostActions()
                 || shards.replies().values().stream().anyMatch(PayRunReply::getSpansUnknownRange);
     }
 
@@ -71,8 +71,8 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         return shards.replies().values().stream().noneMatch(PayRunView::hasManifest);
     }
 
-    private boolean awaitsLostOrders() {
-        return shards.replies().values().stream().anyMatch(PayRunReply::getAwaitsLostOrders);
+    private boolean awaitsLostActions() {
+        return shards.replies().values().stream().anyMatch(PayRunReply::getAwaitsLostActions);
     }
 
     boolean isSettled() {

@@ -16,7 +16,7 @@ import dev.payoutdb.server.router.Router;
 import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Item;
 import dev.payoutdb.server.router.api.http.Problem;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ final class PayoutActionBatch {
     void replyPayout() {
         exchange.continueAfter(performActions(), results -> {
             StoredPayout payout = results.getFirst().getOrThrow();
-            exchange.reply(200, json -> new PayoutWriter(shardMap).write(json, payout));
+            exchange.reply(200, json -> new PayoutSerializer(shardMap).write(json, payout));
         });
     }
 
@@ -81,7 +81,8 @@ final class PayoutActionBatch {
     void replyResults() {
         exchange.reserveItems(tasks.size());
         exchange.continueAfter(
-                performActions(), results -> Item.replyResults(exchange, results, new PayoutWriter(shardMap)::write));
+                performActions(),
+                results -> Item.replyResults(exchange, results, new PayoutSerializer(shardMap)::write));
     }
 
     private Future<List<Item<StoredPayout>>> performActions() {

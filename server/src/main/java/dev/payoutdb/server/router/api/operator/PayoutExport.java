@@ -19,7 +19,7 @@ import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.router.api.http.EmployerScope;
 import dev.payoutdb.server.router.api.http.JsonValues;
 import dev.payoutdb.server.router.api.payouts.LedgerId;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -96,7 +96,7 @@ final class PayoutExport {
 
     /** {@code notes} say what is exported. They have no quotes. */
     PayoutExport(Format format, EmployerScope scope, List<String> notes, ShardMap shardMap) {
-        this(format, scope, notes, shardMap, new PayoutWriter(shardMap)::writeFields);
+        this(format, scope, notes, shardMap, new PayoutSerializer(shardMap)::writeFields);
     }
 
     /** {@code fieldWriter} writes the fields of a payout's line in JSON Lines. */
@@ -243,7 +243,7 @@ final class PayoutExport {
                 CsvCells.quoteText(request.getDestination().getHolderName()),
                 payout.getBody().isEmpty()
                         ? ""
-                        : CsvCells.quoteText(PayoutWriter.maskAccountNumber(
+                        : CsvCells.quoteText(PayoutSerializer.maskAccountNumber(
                                 request.getDestination().getAccountNumber())),
                 CsvCells.quoteText(request.getReference()),
                 payout.getLedgersList().stream()

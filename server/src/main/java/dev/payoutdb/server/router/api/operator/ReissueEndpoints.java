@@ -22,7 +22,7 @@ import dev.payoutdb.server.router.api.http.Exchange;
 import dev.payoutdb.server.router.api.http.Item;
 import dev.payoutdb.server.router.api.http.Problem;
 import dev.payoutdb.server.router.api.http.ProblemCode;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -39,12 +39,12 @@ public final class ReissueEndpoints {
 
     private final AdminClient client;
     private final Router router;
-    private final PayoutWriter payoutWriter;
+    private final PayoutSerializer payoutWriter;
 
     public ReissueEndpoints(AdminClient client, Router router) {
         this.client = client;
         this.router = router;
-        payoutWriter = new PayoutWriter(client.getTopology().getShardMap());
+        payoutWriter = new PayoutSerializer(client.getTopology().getShardMap());
     }
 
     public void reissuePayout(Exchange exchange) throws InvalidPayoutException {

@@ -43,14 +43,14 @@ public final class ClientEndpoints {
     private final Environment environment;
     private final Router router;
     private final ShardMap shardMap;
-    private final PayoutWriter payoutWriter;
+    private final PayoutSerializer payoutWriter;
     private final ReadAdmission admission;
 
     public ClientEndpoints(Environment environment, Router router) {
         this.environment = environment;
         this.router = router;
         this.shardMap = environment.getTopology().getShardMap();
-        this.payoutWriter = new PayoutWriter(shardMap);
+        this.payoutWriter = new PayoutSerializer(shardMap);
         this.admission = new ReadAdmission(environment.loop(), router::getPendingQueryCount);
     }
 

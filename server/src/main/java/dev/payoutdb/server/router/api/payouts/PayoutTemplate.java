@@ -19,7 +19,7 @@ import java.util.IdentityHashMap;
 
 /**
  * Copies the fields of an ordinary payout from its row between constant pieces of JSON, which takes a third of a generator's time. The
- * result is that of {@link PayoutWriter}, byte for byte, and the pieces that depend on the state come from that class. One instance
+ * result is that of {@link PayoutSerializer}, byte for byte, and the pieces that depend on the state come from that class. One instance
  * serves one thread. See journal/plain-json.md.
  */
 final class PayoutTemplate {
@@ -91,7 +91,7 @@ final class PayoutTemplate {
         buffer.appendRaw(AMOUNT).appendNumber(row.getAmountMinor());
         appendText(CURRENCY, row.getCurrency());
         appendText(ROUTING_NUMBER, row.getRoutingNumber());
-        appendString(ACCOUNT_NUMBER, PayoutWriter.maskAccountNumber(row.getAccountNumber()));
+        appendString(ACCOUNT_NUMBER, PayoutSerializer.maskAccountNumber(row.getAccountNumber()));
         appendText(HOLDER_NAME, row.getHolderName()).appendRaw(DESTINATION_END);
         Text reference = row.findReference();
         if (reference != null) {
@@ -137,10 +137,10 @@ final class PayoutTemplate {
     private static StatePieces createPieces(StoredPayout details) throws IOException {
         PayoutLifecycle lifecycle = PayoutLifecycle.from(details);
         return new StatePieces(
-                encodeFields(json -> PayoutWriter.writeState(json, details)),
-                encodeFields(json -> PayoutWriter.writeStatus(json, details, lifecycle)),
+                encodeFields(json -> PayoutSerializer.writeState(json, details)),
+                encodeFields(json -> PayoutSerializer.writeStatus(json, details, lifecycle)),
                 // Only a row in a ledger needs its shard here.
-                encodeFields(json -> PayoutWriter.writeOutcome(json, details, lifecycle, 0)));
+                encodeFields(json -> PayoutSerializer.writeOutcome(json, details, lifecycle, 0)));
     }
 
     private static byte[] encodeFields(JsonValues.Content fields) throws IOException {

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Total;
-import dev.payoutdb.server.router.api.payouts.PayoutWriter;
+import dev.payoutdb.server.router.api.payouts.PayoutSerializer;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -52,7 +52,7 @@ class JsonValuesTest {
     @ParameterizedTest
     @CsvSource({"000123456789, ****6789", "12345, ****2345", "1234, ****", "1𝟚𝟛𝟜𝟝, ****𝟚𝟛𝟜𝟝"})
     void neverShowsAWholeAccountNumber(String accountNumber, String expected) {
-        assertThat(PayoutWriter.maskAccountNumber(accountNumber)).isEqualTo(expected);
+        assertThat(PayoutSerializer.maskAccountNumber(accountNumber)).isEqualTo(expected);
     }
 
     /** Release 0.4.0 stored the currency of a rebuilt payout as the bank echoed it. */

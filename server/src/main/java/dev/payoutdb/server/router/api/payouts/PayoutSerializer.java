@@ -33,7 +33,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes payouts as JSON, with the account number masked. One instance serves one thread. */
-public final class PayoutWriter {
+public final class PayoutSerializer {
     private static final int VISIBLE_CHARACTER_COUNT = 4;
 
     /** These correct the routing number and the account type. Any other notice may have an account number. */
@@ -74,7 +74,7 @@ public final class PayoutWriter {
     private final ShardMap shardMap;
     private final PayoutTemplate template;
 
-    public PayoutWriter(ShardMap shardMap) {
+    public PayoutSerializer(ShardMap shardMap) {
         this.shardMap = shardMap;
         template = new PayoutTemplate(shardMap);
     }
@@ -292,7 +292,7 @@ public final class PayoutWriter {
         }
         if (payout.getConflictingReceiptsCount() > 0) {
             JsonValues.writeArray(
-                    json, "conflicting_receipts", payout.getConflictingReceiptsList(), PayoutWriter::writeConflict);
+                    json, "conflicting_receipts", payout.getConflictingReceiptsList(), PayoutSerializer::writeConflict);
         }
     }
 
@@ -301,7 +301,7 @@ public final class PayoutWriter {
         writeStringIfPresent(json, "settlement_date", details.getTrace().getSettlementDate());
         if (details.getChangeNoticesCount() > 0) {
             JsonValues.writeArray(
-                    json, "change_notices", details.getChangeNoticesList(), PayoutWriter::writeChangeNotice);
+                    json, "change_notices", details.getChangeNoticesList(), PayoutSerializer::writeChangeNotice);
         }
     }
 

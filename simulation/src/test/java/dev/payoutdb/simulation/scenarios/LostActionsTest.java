@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore or a forced failover loses an acknowledged cancellation. */
-class LostOrdersTest extends ForcedScenario {
+class LostActionsTest extends ForcedScenario {
     private Cancellations cancellations;
 
     private PayoutRequest writeUnsentPayout() {
@@ -51,13 +51,13 @@ class LostOrdersTest extends ForcedScenario {
 
     private void assertHeldUntilTheResume(PayoutRequest cancelled) {
         setBankConnected(true);
-        // This resume precedes the sign-off, so it says nothing about the lost orders.
+        // This resume precedes the sign-off, so it says nothing about the lost operator actions.
         operator.setOutboxPaused(0, false);
         signOffWithoutResume(0);
         String otherKey = writePayout();
         cluster.runFor(OBSERVATION_MS);
         assertThat(bank.getReceipts()).isEmpty();
-        assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostOrders())
+        assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostActions())
                 .isTrue();
 
         cancelPayout(cancelled);
@@ -65,7 +65,7 @@ class LostOrdersTest extends ForcedScenario {
 
         awaitReceipts(List.of(otherKey));
         cancellations.verifyFinalRow(awaitState(cancelled.getIdempotencyKey(), PayoutState.CANCELLED));
-        assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostOrders())
+        assertThat(cluster.getPrimary(0).getNode().getState().getLedgers().awaitsLostActions())
                 .isFalse();
     }
 

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * Finds the small runs in the backlog that a new primary has inherited or an outage has left, newest first, so that they need not wait for the older payouts.
  * It begins after the first batches, so a failover does not wait for it.
  */
-final class BacklogSurvey {
+final class BacklogPoller {
     private static final long START_DELAY_MS = 250;
     private static final long STEP_INTERVAL_MS = 10;
     private static final int POSITIONS_PER_STEP = 2_000;
@@ -27,11 +27,11 @@ final class BacklogSurvey {
     private final FairQueue queue;
     private final LongSupplier backlogPosition;
 
-    /** Counts the starts, because each one ends the previous survey. */
+    /** Counts the starts, because each one ends the previous poll. */
     private int startCount;
 
     /** @param backlogPosition the position up to which the oldest payouts have been taken */
-    BacklogSurvey(EventLoop loop, Scope scope, ShardState state, FairQueue queue, LongSupplier backlogPosition) {
+    BacklogPoller(EventLoop loop, Scope scope, ShardState state, FairQueue queue, LongSupplier backlogPosition) {
         this.loop = loop;
         this.scope = scope;
         this.state = state;
@@ -40,17 +40,17 @@ final class BacklogSurvey {
     }
 
     void start(long lastPosition) {
-        int surveyNumber = ++startCount;
+        int pollNumber = ++startCount;
         scope.schedule(START_DELAY_MS, () -> {
             if (backlogPosition.getAsLong() < lastPosition
                     && !state.getPayRuns().scanPayRunIds("", "", 1).isEmpty()) {
-                surveyRange(surveyNumber, lastPosition);
+                pollRange(pollNumber, lastPosition);
             }
         });
     }
 
-    private void surveyRange(int surveyNumber, long lastPosition) {
-        if (surveyNumber != startCount || lastPosition <= backlogPosition.getAsLong() || queue.isFull()) {
+    private void pollRange(int pollNumber, long lastPosition) {
+        if (pollNumber != startCount || lastPosition <= backlogPosition.getAsLong() || queue.isFull()) {
             return;
         }
         long afterPosition = Math.max(0, lastPosition - POSITIONS_PER_STEP);
@@ -58,7 +58,7 @@ final class BacklogSurvey {
         ReadAhead.runWithPayouts(
                 loop, state, entries.stream().map(IndexEntry::idempotencyKey).toList(), scope.guard(() -> {
                     offerSmallRuns(entries);
-                    scope.schedule(STEP_INTERVAL_MS, () -> surveyRange(surveyNumber, afterPosition));
+                    scope.schedule(STEP_INTERVAL_MS, () -> pollRange(pollNumber, afterPosition));
                 }));
     }
 

@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the data directories of a new cluster. */
-public final class Formatter {
-    private Formatter() {}
+public final class DataDirectoryInitializer {
+    private DataDirectoryInitializer() {}
 
     /**
      * Formats the empty {@code dataDirectory} of the process {@code name}. A formatted witness or coordinator asserts

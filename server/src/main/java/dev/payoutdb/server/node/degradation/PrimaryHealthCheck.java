@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The rules by which a follower judges the primary and itself at one instant. See journal/degraded-primaries.md. */
-record PrimaryExamination(
+record PrimaryHealthCheck(
         ShardContext context,
         String primary,
         PrimaryAnnouncement announcement,

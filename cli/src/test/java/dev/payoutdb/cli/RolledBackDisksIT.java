@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Every directory but one node's is put back while the outbox is paused, so the shard takes an epoch number a second time. */
-class OldDisksIT extends AbstractCommandTest {
+class RolledBackDisksIT extends AbstractCommandTest {
     private static final String FORKED_NODE = "node-0-4";
     private static final String[] SITES = {"east", "west", "central"};
 

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's ledgers. As each epoch has one, they are also its epoch history. */
-public final class LedgerBook {
+public final class LedgerTable {
     private final PositionTable<StoredLedger> table;
     private final NavigableMap<Long, Ledger> ledgers = new TreeMap<>();
     private final Set<Long> changedEpochs = new TreeSet<>();
@@ -70,7 +70,7 @@ public final class LedgerBook {
 
     private long lastFoundEpoch;
 
-    public LedgerBook(PositionTable<StoredLedger> table, long appliedPosition) {
+    public LedgerTable(PositionTable<StoredLedger> table, long appliedPosition) {
         this.table = table;
         recentTotals = new RecentTotals(appliedPosition);
         table.scanAll().forEach((epoch, stored) -> ledgers.put(epoch, new Ledger(stored)));
@@ -139,7 +139,7 @@ public final class LedgerBook {
                                 && ledger.getStart().getAssumption() == SealAssumption.NEW_HISTORY);
     }
 
-    /** Returns the oldest ledger whose seal may have had witnesses with old disks, until the receipt log has agreed. */
+    /** Returns the oldest ledger whose seal may have had witnesses with rolled-back disks, until the receipt log has agreed. */
     public Optional<Ledger> findPossibleRestore() {
         return openLedgers.stream()
                 .filter(ledger -> ledger.hasOpenAssumption() && EpochStarts.assumesCurrentWitnesses(ledger.getStart()))
@@ -147,7 +147,7 @@ public final class LedgerBook {
     }
 
     /**
-     * Returns whether a key without a claim may have been paid after old disks were copied, so that no write may use it yet.
+     * Returns whether a key without a claim may have been paid after rolled-back disks were copied, so that no write may use it yet.
      * An upgrade from format version 1 is exempt: it reads the bank's whole log, and takes no unknown key for a restore.
      */
     public boolean awaitsRestoreCheck() {
@@ -219,8 +219,8 @@ public final class LedgerBook {
         return openLedgers.reversed().stream().filter(Ledger::isForced).findFirst();
     }
 
-    /** Returns whether the outbox is paused since a forced ledger's sign-off, for the repetition of lost orders. */
-    public boolean awaitsLostOrders() {
+    /** Returns whether the outbox is paused since a forced ledger's sign-off, for the repetition of lost operator actions. */
+    public boolean awaitsLostActions() {
         return ledgers.values().stream().anyMatch(ledger -> ledger.row.getAwaitsResume());
     }
 
@@ -231,8 +231,8 @@ public final class LedgerBook {
     }
 
     /** Returns whether an order may be the repetition of a lost one. Orders are accepted shortly before the sign-off too. */
-    public boolean mayRepeatLostOrders() {
-        return awaitsLostOrders() || openLedgers.stream().anyMatch(Ledger::mayHaveLostOrders);
+    public boolean mayRepeatLostActions() {
+        return awaitsLostActions() || openLedgers.stream().anyMatch(Ledger::mayHaveLostActions);
     }
 
     public void clearAwaitedResumes() {
@@ -283,7 +283,7 @@ public final class LedgerBook {
         };
     }
 
-    /** Finds the ledger at whose start this history lost {@code token}. Only a forced epoch or old disks lose a committed record. */
+    /** Finds the ledger at whose start this history lost {@code token}. Only a forced epoch or rolled-back disks lose a committed record. */
     private TokenCheck explainFork(LogPoint token) {
         Ledger own = ledgers.get(token.getEpoch());
         boolean hasEpoch = own != null && new Epoch(own.getEpoch(), own.getEpochId()).matchesToken(token);
@@ -299,7 +299,7 @@ public final class LedgerBook {
             // A restore epoch may still follow.
             return new TokenCheck.NotReached();
         }
-        // An epoch that this history lacks can have begun after any earlier start from old disks.
+        // An epoch that this history lacks can have begun after any earlier start from rolled-back disks.
         Stream<Ledger> predecessors =
                 hasEpoch ? Stream.empty() : ledgers.headMap(token.getEpoch(), true).reversed().values().stream();
         return Stream.concat(predecessors, successors.stream().limit(1))

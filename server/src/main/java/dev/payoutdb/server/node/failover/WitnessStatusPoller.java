@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the coordinators and the witnesses have recently said about the shard. Taking it seals nothing. */
-final class Survey {
+final class WitnessStatusPoller {
     private static final long MAX_AGE_MS = 500;
     private static final long JITTER_MARGIN_MS = 3;
     private static final long COORDINATOR_POLL_INTERVAL_MS = 250;
@@ -66,7 +66,7 @@ final class Survey {
     private long recordChangedAtMs = ShardContext.NEVER_MS;
 
     /** {@code onAnswer} runs after each answer. */
-    Survey(ShardContext context, Scope scope, Runnable onAnswer) {
+    WitnessStatusPoller(ShardContext context, Scope scope, Runnable onAnswer) {
         this.context = context;
         this.scope = scope;
         this.onAnswer = onAnswer;
