@@ -20,7 +20,7 @@ class SimulationTest {
 
     /** The checks that the seeds of docs/known-issues.md fail. Any other failure of such a seed still counts. */
     private static final Map<Long, String> KNOWN_FAILURES =
-            Map.of(1406L, "replica-behind", 4799L, "shard-does-not-pay");
+            Map.of(4799L, "shard-does-not-pay");
 
     /** A change of the harness or the protocol that makes one of these unreachable has weakened the simulation. */
     private static final List<String> REQUIRED_PATHS = List.of(
@@ -83,12 +83,6 @@ class SimulationTest {
     private static boolean isKnownFailure(Simulation.Outcome outcome) {
         return outcome.violation() != null
                 && outcome.violation().getCheckName().equals(KNOWN_FAILURES.get(outcome.seed()));
-    }
-
-    @Test
-    @ExpectedToFail(value = "A snapshot takes one round trip for each page", withExceptions = AssertionError.class)
-    void catchesUpInTimeWithTheSmallestPages() {
-        assertSeedPasses(1406);
     }
 
     @Test

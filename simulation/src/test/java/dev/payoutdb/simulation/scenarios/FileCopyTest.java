@@ -83,6 +83,17 @@ class FileCopyTest extends Scenario {
         runUntil("the damaged store is repaired", () -> !standby.getStore().hasDamage());
     }
 
+    @SeededTest
+    void keepsMoreThanEightSmallPagesInFlight(long seed) {
+        startInterruptedCopy(seed);
+
+        assertThat(reads.stream()
+                        .filter(packet -> getFileName(packet).equals(PAYOUT_FILE))
+                        .map(packet -> packet.envelope().getSnapshotRead().getFileOffset())
+                        .distinct())
+                .hasSizeGreaterThan(8);
+    }
+
     private void startWithPayouts(long seed) {
         start(
                 seed,

@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * completed, also across a restart of either node. See journal/snapshot-transfer.md.
  */
 final class FileTransfer implements StateTransfer {
-    private static final int MAX_PAGES_IN_FLIGHT = 8;
+    /** The window is in bytes, so that the rate does not fall with {@code page_bytes} on a long link. */
+    private static final int WINDOW_BYTES = 8 << 20;
+
+    private static final int MIN_PAGES_IN_FLIGHT = 8;
+    private static final int MAX_PAGES_IN_FLIGHT = 64;
     private static final long FIRST_REPLY_TIMEOUT_MS = 2_500;
 
     /** Before its first reply, a source links every file, and reads the end of each table. */
@@ -190,7 +194,8 @@ final class FileTransfer implements StateTransfer {
             if (!equals(copy)) {
                 return;
             }
-            while (pageCount < MAX_PAGES_IN_FLIGHT && !unrequestedFiles.isEmpty()) {
+            int maxPageCount = Math.clamp(WINDOW_BYTES / context.getPageBytes(), MIN_PAGES_IN_FLIGHT, MAX_PAGES_IN_FLIGHT);
+            while (pageCount < maxPageCount && !unrequestedFiles.isEmpty()) {
                 StoreFile file = unrequestedFiles.getFirst();
                 SnapshotRead read = SnapshotRead.newBuilder()
                         .setSnapshotId(snapshotId)
