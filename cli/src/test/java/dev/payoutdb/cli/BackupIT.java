@@ -57,9 +57,13 @@ class BackupIT extends AbstractCommandTest {
         checkPartlyLostRunIsFlaggedUntilItsFileIsPaid();
 
         assertThat(client.openSession().submitPayout(FOREIGN_PAYOUT).state()).isEqualTo(PayoutState.PAID);
+        // The outbox is fair, so the paid run may have passed the payrolls' backlog.
+        int expectedCount = payrollCount.get() * PAYROLL_SIZE + 3;
+        await().atMost(TIMEOUT)
+                .until(() -> readBankStatistics().get("receipt_count").asInt() >= expectedCount);
         runCommand(0, "audit");
-        JsonNode statistics = cluster.createProviderApi().get("/v1/stats").requireSuccess();
-        assertThat(statistics.get("receipt_count").asInt()).isEqualTo(payrollCount.get() * PAYROLL_SIZE + 3);
+        JsonNode statistics = readBankStatistics();
+        assertThat(statistics.get("receipt_count").asInt()).isEqualTo(expectedCount);
         assertThat(statistics.get("duplicate_count").asInt()).isZero();
     }
 
@@ -134,6 +138,10 @@ class BackupIT extends AbstractCommandTest {
 
         payLostFile();
         assertThat(run.getSummary().mayOmitPayouts()).as("may_omit_payouts").isFalse();
+    }
+
+    private JsonNode readBankStatistics() {
+        return cluster.createProviderApi().get("/v1/stats").requireSuccess();
     }
 
     private void startWithOriginEcho() {

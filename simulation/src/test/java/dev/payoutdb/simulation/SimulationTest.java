@@ -19,8 +19,7 @@ class SimulationTest {
     private static final int MAX_FAILURES = 5;
 
     /** The checks that the seeds of docs/known-issues.md fail. Any other failure of such a seed still counts. */
-    private static final Map<Long, String> KNOWN_FAILURES =
-            Map.of(4799L, "shard-does-not-pay");
+    private static final Map<Long, String> KNOWN_FAILURES = Map.of(4799L, "shard-does-not-pay");
 
     /** A change of the harness or the protocol that makes one of these unreachable has weakened the simulation. */
     private static final List<String> REQUIRED_PATHS = List.of(

@@ -45,6 +45,10 @@ class ClosedBankIT {
 
             List<ObjectNode> later = createPayroll("later", 8);
             api.submit(later);
+            awaitCluster().until(() -> {
+                signOffLaterLedgers(api);
+                return api.auditor.listAll("/v1/payouts?state=pending").isEmpty();
+            });
             api.awaitState(later, "paid");
             api.awaitState(pending, "uncertain");
             JsonNode statistics =
@@ -74,6 +78,15 @@ class ClosedBankIT {
             }
         }
         return oldUrl;
+    }
+
+    /** A cold primary can be suspected on a busy machine. That failover's ledger waits for the fixture's manual sign-off too. */
+    private static void signOffLaterLedgers(ApiFixture api) {
+        for (JsonNode ledger : api.auditor.listAll("/v1/gap-ledgers")) {
+            if (!ledger.get("signed_off").asBoolean()) {
+                api.operator.post("/v1/gap-ledgers/" + ledger.get("id").asText() + "/sign-off", REASON);
+            }
+        }
     }
 
     private static void waiveBank(ApiFixture api, int shard, String bank) {

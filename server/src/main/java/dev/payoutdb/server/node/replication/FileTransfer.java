@@ -194,7 +194,8 @@ final class FileTransfer implements StateTransfer {
             if (!equals(copy)) {
                 return;
             }
-            int maxPageCount = Math.clamp(WINDOW_BYTES / context.getPageBytes(), MIN_PAGES_IN_FLIGHT, MAX_PAGES_IN_FLIGHT);
+            int maxPageCount =
+                    Math.clamp(WINDOW_BYTES / context.getPageBytes(), MIN_PAGES_IN_FLIGHT, MAX_PAGES_IN_FLIGHT);
             while (pageCount < maxPageCount && !unrequestedFiles.isEmpty()) {
                 StoreFile file = unrequestedFiles.getFirst();
                 SnapshotRead read = SnapshotRead.newBuilder()
