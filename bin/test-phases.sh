@@ -5,7 +5,7 @@ output_directory=$root_directory/build/test
 class_archive=$output_directory/classes.jsa
 processor_count=$(nproc)
 
-readonly PROCESSORS_PER_CLUSTER=4
+readonly PROCESSORS_PER_CLUSTER=5
 readonly GIB_PER_CLUSTER=6
 # These cluster tests take longest, so they start first.
 readonly FIRST_CLUSTER_TESTS='RollingUpgradeIT|DocumentationIT|ClusterCommandsIT|IncidentIT|BackupIT|HttpApiIT|HealthIT|ChaosIT|StoreFaultIT|FailoverIT|ReplacementIT'

@@ -85,3 +85,14 @@ So the author marks the set-up with `runSetUp`, and `ExpectedFailureGuardTest` p
 
 Both whole runs had one cluster for each 3 processors. In the second, four further clusters were started by hand, and three tests failed; two had an unplanned failover. That margin is too small for a shared machine,
 and the phase is bound by CPU time in any case. So there is now one cluster for each 4 processors. No whole run has been timed with that.
+
+## Five processors for a cluster
+
+With one cluster for 4 processors, the cluster phase used 23 of 32 processors on average, and all of them while clusters started. Two tests failed in one such run, and both had a race of their own:
+
+| Test | Cause | Change |
+|---|---|---|
+| `BackupIT` | It counted the bank's receipts once a small run was paid. The fair outbox lets that run pass a backlog, so 22,154 of 24,003 had arrived. This cause is inferred. | It waits for the count, and still demands exactly that many. |
+| `ClosedBankIT` | One shard had failed over a second time, and the fixture signs off manually. Pausing that primary gave the same state: an unsigned ledger without a blocker. | It signs off later ledgers too. |
+
+A starved primary is rightly taken for dead, and few tests expect that. So there is now one cluster for 5 processors. No test's limits have changed.
