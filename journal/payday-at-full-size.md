@@ -188,3 +188,11 @@ in ledgers equal the ledgers' counts. None was uncertain or unresolved. That is 
 
 Not measured at this size: pay runs and many employers, a history of 150 million payouts a shard, and a rate above 120,000 a second.
 In the first 25 s of each full run, when every process was cold, two to four shards failed over without a fault, and lost nothing.
+
+## The release's run
+
+### The questions
+
+1. Does the release's commit hold the target on 40 shards, also with a share of the payouts in pay runs? One machine has 32 cores, and the peak used 79.
+2. In run 4, why did reads fail and writes wait for 45 s after the region's loss, and why did cold shards fail over? Both need machines that are lost, or that run short of cores, independently.
+   Rehearsals with 6 shards on 63 cores give each machine the same load as the full layout.
