@@ -1,7 +1,7 @@
 # A shard with five years of payouts, in 512 MiB
 
 Keys never expire, so a shard reaches about 100 million payouts, and nothing had run with that many. `bench fill` applies a synthetic log through a
-node's own code, so the tables have the shape that time gives them. [The figures](../docs/performance.md#the-state-and-a-large-shard) are in the manual.
+node's own code, so the tables have the shape that time gives them. [The figures](earlier-performance.md#the-state-and-a-large-shard) are in the manual.
 
 ## What grew with the history
 

@@ -6,7 +6,7 @@ groups single payouts. The first section has release 0.4.0, and the others have 
 ## Release 0.4.0, in a fair comparison
 
 Two conditions had favoured payoutdb: 200,000 accounts, which fit its cache, and a service that committed each single payout alone. These runs have
-750,000 accounts and `--group-ms 3`. [Performance](../docs/performance.md#against-postgresql) has the commands. All six checks passed. The vCPUs waited
+750,000 accounts and `--group-ms 3`. [Performance](earlier-performance.md#against-postgresql) has the commands. All six checks passed. The vCPUs waited
 135, 219 and 9 s for their host in payoutdb's runs, and 44, 62 and 11 s in PostgreSQL's. So the third pair is the cleanest, and for writes it is our worst.
 
 | µs, in the order of the runs | PostgreSQL | payoutdb | 4 followers | Primary | Routers | Witnesses, gateways and coordinators |

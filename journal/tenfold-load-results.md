@@ -18,7 +18,7 @@ The gap of 500,000 crosses the proxy in about 0.55 s, beside its application.
 
 ## The final crashes
 
-Commit f887a124 and 0.6.1, alternately, with the commands of [Performance](../docs/performance.md#failover). Times are in ms from the death. The vCPUs waited for the host for at most 5 s in a run, and for 13 s in the first of 0.6.1.
+Commit f887a124 and 0.6.1, alternately, with the commands of [Performance](earlier-performance.md#failover). Times are in ms from the death. The vCPUs waited for the host for at most 5 s in a run, and for 13 s in the first of 0.6.1.
 It adds [overlapped cache misses](apply-cache-misses.md), a [warm-up](apply-warm-up.md) and shorter steps of a failover to the earlier crashes below. The generator of 0.6.1 lacks this release's last changes, such as the optional peak.
 
 | Gap | Version | Sealed | Copied | Signed off | **Paying again** | Write p99.9; max | Read p99.9; max | Failed reads | Standby's GC pauses | Preload, payouts/s |
@@ -49,7 +49,7 @@ A large gap on a shard with 100 million payouts was not measured.
 
 ## The earlier crashes
 
-Commit 3bb0be46 and 0.6.1, alternately, with the commands of [Performance](../docs/performance.md#failover). Times are in ms from the death.
+Commit 3bb0be46 and 0.6.1, alternately, with the commands of [Performance](earlier-performance.md#failover). Times are in ms from the death.
 The preload had 200,000 accounts instead of 750,000, to save time.
 
 | Gap | Version | Sealed | Copied | Signed off | **Paying again** | Write p99.9; max | Read p99.9; max | Failed reads | Standby's GC pauses | Preload, payouts/s |

@@ -36,4 +36,4 @@ The search now takes any payout, and moves to an earlier time if that has no rec
 A page of 2,000 old payouts is 2,000 reads of the disk, and they ran on the thread that commits. By arithmetic, at 0.3 ms each, an export
 of a cold shard would have made its primary look sick. Another thread now reads a page's rows first, one page at a time.
 
-[Performance](../docs/performance.md#pay-runs) has the current times.
+[Performance](earlier-performance.md#pay-runs) has the current times.

@@ -18,7 +18,7 @@ a client that has an acknowledgement never does.
 
 Commit 5eb0dfb (0.3.0) against 7c0af03, alternately, three times each, on an otherwise idle machine with 32 cores and simulated site latency.
 7c0af03 also has the other changes of 0.4.0 up to that point, so no difference can be attributed to the contents alone.
-[Performance](../docs/performance.md#witness-contents) has the commands.
+[Performance](earlier-performance.md#witness-contents) has the commands.
 
 | | 0.3.0 | Whole records | Evidence only |
 |---|---|---|---|

@@ -49,7 +49,7 @@ witnesses, so the cost of the grants alone is not known.
 
 ## The second measurement
 
-[docs/performance.md](../docs/performance.md#a-gateways-death) has the results. The build was `50d252d` with the three changes below:
+[docs/performance.md](earlier-performance.md#a-gateways-death) has the results. The build was `50d252d` with the three changes below:
 `cce8b37`, `5ebed52` and `7b9793e`. Six clusters ran at once, with 53 deaths each. A script read the gateway's count of sent payouts
 every 100 ms, and it had risen over the last three readings before all 318 deaths. At the end, each uncertain key without a receipt
 was assigned to the last death before its `updated_at`. No write exceeded its turn of 200 ms.
