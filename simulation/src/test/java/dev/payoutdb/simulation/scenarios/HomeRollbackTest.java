@@ -43,6 +43,27 @@ class HomeRollbackTest extends PayFileScenario {
     }
 
     @SeededTest
+    void refusesAnotherAmountAfterAPartOfAFileThatTheDisksLack(long seed) {
+        startPayroll(seed);
+        cluster.runFor(3_000);
+        ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
+        startAllMachines();
+        pay(declareRun(RUN_ID), BOB);
+        awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
+        admit(declareRun("bonus"), CYD, ANN);
+        image.restoreDisks();
+        startAllMachines();
+        assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
+        confirmAndSignOff(OTHER_SHARD);
+        cluster.runFor(3_000);
+
+        submitRows("bonus", CYD);
+
+        assertFindings(tryPay(declareRun("retry"), CYD.withAmount(1), ANN), Kind.REPEATED_WAGE);
+        assertPaymentCount(1, CYD);
+    }
+
+    @SeededTest
     void rebuildsNothingAfterAPowerCut(long seed) {
         startPayroll(seed);
         pay(declareRun(RUN_ID), BOB);

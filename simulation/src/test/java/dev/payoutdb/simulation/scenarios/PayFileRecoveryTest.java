@@ -86,37 +86,6 @@ class PayFileRecoveryTest extends PayFileScenario {
         admit(declareRun("bonus"), ANN.withAmount(1), BOB.withAmount(1));
     }
 
-    @Test
-    void refusesAnotherAmountAfterAPartOfALostFile() {
-        loseFileOfJanuary();
-
-        assertThat(submitRows("january", BOB)).allMatch(Result.Success.class::isInstance);
-
-        assertFindings(tryPay(declareRun("retry"), BOB.withAmount(1), ANN), Kind.REPEATED_WAGE);
-    }
-
-    @Test
-    void refusesAPartOfALostFileAfterAnotherAmount() {
-        loseFileOfJanuary();
-
-        pay(declareRun("retry"), BOB.withAmount(1), ANN);
-
-        assertThat(submitRows("january", BOB).getFirst())
-                .isInstanceOfSatisfying(
-                        Result.Failure.class,
-                        failure -> assertThat(failure.error().message()).contains("may repeat the wage"));
-    }
-
-    private void loseFileOfJanuary() {
-        startPayroll(1);
-        cluster.runFor(3_000);
-        List<ShardBackup> backups = cluster.getShards().stream()
-                .map(shard -> ShardBackup.create(cluster.getPrimary(shard)))
-                .toList();
-        admit(declareRun("january"), BOB, ANN);
-        restoreCluster(backups);
-    }
-
     @SeededTest
     void refusesARepetitionOfAPartlyPaidFileAfterARestore(long seed) {
         startPayroll(seed);

@@ -10,9 +10,6 @@ import dev.payoutdb.core.proto.WageClaim;
 
 /** Decides whether two rows with one destination and different keys may be the same wage. */
 final class CollisionRules {
-    /** How long after a loss of records a client may still submit the rows of a file that was admitted before it. */
-    private static final long MAX_RESUBMISSION_MS = 3_600_000;
-
     private CollisionRules() {}
 
     static boolean isRespelled(WageClaim row, WageClaim earlier) {
@@ -47,36 +44,34 @@ final class CollisionRules {
         // A weekly and a monthly run may pay one agency for different workers.
         boolean mayBeChanged =
                 period.equals(earlierPeriod) || row.getAccountId().equals(earlier.getAccountId());
-        return period.getRunType() == earlierPeriod.getRunType()
-                && period.getStartDay() <= earlierPeriod.getEndDay()
-                && earlierPeriod.getStartDay() <= period.getEndDay()
+        return overlaps(period, earlierPeriod)
                 && (hasEqualAmount || (period.getRunType() == RunType.REGULAR && mayBeChanged));
+    }
+
+    private static boolean overlaps(PayPeriod period, PayPeriod otherPeriod) {
+        return period.getRunType() == otherPeriod.getRunType()
+                && period.getStartDay() <= otherPeriod.getEndDay()
+                && otherPeriod.getStartDay() <= period.getEndDay();
     }
 
     /**
      * A client that outlives a loss submits the rows of its lost file as implicit files, which may lack every row that would show a
-     * repetition. So they collide at any amount with other runs' files that are sealed after {@code lossAtMs}. Earlier ones were compared with the whole file.
+     * repetition. So an implicit file and another run's file collide at any amount, if the earlier of the two follows a loss.
      */
-    static boolean mayRepeatLostFile(StoredPayFile file, StoredPayFile otherFile, long lossAtMs) {
-        return (otherFile.getState() != StoredPayFile.State.ADMITTED || otherFile.getReleasedAtMs() >= lossAtMs)
-                && file.getOrigin() != Origin.REBUILT
-                && otherFile.getOrigin() != Origin.REBUILT
-                && !file.getDeclaration()
-                        .getPayRunId()
-                        .equals(otherFile.getDeclaration().getPayRunId())
-                && (mayBePartOfLostFile(file, lossAtMs) || mayBePartOfLostFile(otherFile, lossAtMs));
-    }
-
-    private static boolean mayBePartOfLostFile(StoredPayFile file, long lossAtMs) {
-        return file.getOrigin() == Origin.IMPLICIT
-                && !file.getDeclaration().getPayRunId().isEmpty()
-                && !file.getDeclaration().hasPeriod()
-                && file.getCreatedAtMs() >= lossAtMs
-                && file.getCreatedAtMs() - lossAtMs < MAX_RESUBMISSION_MS;
+    static boolean mayRepeatLostFile(StoredPayFile file, StoredPayFile earlierFile) {
+        PayFileDeclaration declared = file.getDeclaration();
+        PayFileDeclaration earlierDeclared = earlierFile.getDeclaration();
+        return earlierFile.getFollowsLoss()
+                && (file.getOrigin() == Origin.IMPLICIT || earlierFile.getOrigin() == Origin.IMPLICIT)
+                && !declared.getPayRunId().equals(earlierDeclared.getPayRunId())
+                && (!declared.hasPeriod()
+                        || !earlierDeclared.hasPeriod()
+                        || overlaps(declared.getPeriod(), earlierDeclared.getPeriod()));
     }
 
     static boolean mayCollideAtAnyAmount(PayFileBook book, WageClaim claim) {
         return book.getFile(claim).getOrigin() == Origin.REBUILT
+                || book.getFile(claim).getFollowsLoss()
                 || book.findPeriod(claim)
                         .filter(period -> period.getRunType() == RunType.REGULAR)
                         .isPresent();

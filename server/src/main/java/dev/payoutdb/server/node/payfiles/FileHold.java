@@ -44,7 +44,9 @@ final class FileHold {
     private ReleaseTimes.ReleaseTime time = ReleaseTimes.ReleaseTime.NONE;
     private @Nullable Refusal scheduleRefusal;
     private @Nullable Refusal rowRefusal;
+    private @Nullable Refusal foreignAmendmentRefusal;
     private long newRowCount;
+    private boolean hasUsedKey;
     /** Whether each of some admitted files is within the duplicate window. */
     private final Map<Long, Boolean> isInWindowByFile = new HashMap<>();
 
@@ -157,6 +159,15 @@ final class FileHold {
                         });
                 if (rowRefusal == null) {
                     rowRefusal = createRowRefusal(check);
+                }
+                hasUsedKey |= check.hasUsedKey();
+                if (foreignAmendmentRefusal == null) {
+                    foreignAmendmentRefusal = check.findForeignHeldRunId()
+                            .map(
+                                    "That row is held in the pay run %s, and only a row of that run can amend it."
+                                            ::formatted)
+                            .map(cause -> createAmendmentRefusal(row, cause))
+                            .orElse(null);
                 }
             }
         }
@@ -292,9 +303,38 @@ final class FileHold {
     }
 
     /** An approver and the totals of a hold rely on its rows, so it takes no file with a row that cannot become a payout. */
+    boolean requiresPayableRows() {
+        return !file.getDeclaration().getSalvaged() && needsHold();
+    }
+
+    /** An amendment from outside the held run refuses any file, because its admission would seem to stop the held row. */
     Optional<Refusal> findRowRefusal() {
-        return Optional.ofNullable(rowRefusal)
-                .filter(_ -> !file.getDeclaration().getSalvaged() && needsHold());
+        return Optional.ofNullable(foreignAmendmentRefusal)
+                .filter(_ -> !file.getDeclaration().getSalvaged())
+                .or(() -> Optional.ofNullable(rowRefusal).filter(_ -> requiresPayableRows()));
+    }
+
+    /** Returns whether the file would be held, and only other shards can tell that no payout outside its run has a row's key. */
+    boolean needsKeyLookups() {
+        return (hasUsedKey
+                        || file.getId().getEmployer().isEmpty()
+                        || home.book().getEmployer().getHasPayoutsWithoutRun()
+                        || home.homes().wageImport.hasLostFiles())
+                && requiresPayableRows();
+    }
+
+    /** @param cause completes a sentence about the first of {@code rows} */
+    static Refusal createUsedKeyRefusal(List<WageClaim> rows, String cause) {
+        return new Refusal(
+                PayFileReply.Error.Code.PRECONDITION_FAILED,
+                "idempotency_key",
+                "This file cannot be held, because its run would never pay the row with the key %s, which %s. Remove that row, or give it a new key if its wage is unpaid.%s"
+                        .formatted(
+                                rows.getFirst().getIdempotencyKey(),
+                                cause,
+                                rows.size() == 1
+                                        ? ""
+                                        : " The same applies to at least %d further rows.".formatted(rows.size() - 1)));
     }
 
     /** Returns the new rows that amend a held one. */

@@ -10,11 +10,15 @@ import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageQuery.Lookup;
+import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
 import dev.payoutdb.server.node.payfiles.WageClient.Question;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A failover ends the attempt, whose claims then count for nothing. The client's next request begins another.
  */
 final class FileSeal {
-    /** The rows whose payment claims are sent together, and share one round trip. */
-    private static final int CLAIM_BATCH_ROW_COUNT = 16 * WageClaims.PAGE_ROW_COUNT;
+    /** The rows whose key lookups or payment claims share one round trip. */
+    private static final int BATCH_ROW_COUNT = 16 * WageClaims.PAGE_ROW_COUNT;
 
     private final Home home;
     private final PayFileBook book;
@@ -142,6 +146,7 @@ final class FileSeal {
             file = book.putFile(stored.toBuilder()
                     .setState(State.COMPARING)
                     .setAttempt(stored.getAttempt() + 1)
+                    .setFollowsLoss(home.homes().wageImport.followsLoss())
                     .clearFindingCount()
                     .clearFindingPageCount()
                     .clearConfirmation());
@@ -292,23 +297,71 @@ final class FileSeal {
                 }
             } else if (isBlocked()) {
                 result.setState(State.REFUSED);
-            } else if (failIfRefused(hold.findRowRefusal())) {
-                return;
-            } else if (isDryRun()) {
-                result.setState(State.PASSED);
-            } else if (needsPaymentClaims()) {
-                claimAmendments(() -> claimPayments(0, new ArrayList<>(), () -> {
-                    // The run may have been released, or held, meanwhile.
-                    if (!failIfRefused(hold.findRefusal().or(hold::findRowRefusal))) {
-                        admitFile(result);
-                    }
-                }));
-                return;
             } else {
-                admitFile(result);
+                if (!failIfRefused(hold.findRowRefusal())) {
+                    checkHeldKeys(() -> claimAndAdmit(result));
+                }
                 return;
             }
             finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
+        }
+
+        /** It precedes the claims, so a file that it refuses keeps none. */
+        private void checkHeldKeys(Runnable onUnused) {
+            if (hold.needsKeyLookups()) {
+                visitBatches(0, new ArrayList<>(), this::lookUpKeys, onUnused);
+            } else {
+                onUnused.run();
+            }
+        }
+
+        private void lookUpKeys(List<WageClaim> rows, Runnable onUnused) {
+            Set<WageClaim> usedRows = new HashSet<>();
+            List<Question> questions = new ArrayList<>();
+            for (WageClaim row : rows) {
+                for (Subject subject : List.of(Subject.PAYOUT_OUTSIDE_RUN, Subject.FOREIGN_KEY_CLAIM)) {
+                    Lookup lookup = Lookup.newBuilder()
+                            .setSubject(subject)
+                            .setIdempotencyKey(row.getIdempotencyKey())
+                            .setAccountId(row.getAccountId())
+                            .setPayRunId(file.getDeclaration().getPayRunId())
+                            .build();
+                    questions.add(new Question(lookup, result -> {
+                        if (result.getFound()) {
+                            usedRows.add(row);
+                        }
+                    }));
+                }
+            }
+            askShards(
+                    questions,
+                    () -> refuseUsedRows(
+                            rows, usedRows, "belongs to another account or to a payout outside the run", onUnused));
+        }
+
+        private void refuseUsedRows(List<WageClaim> rows, Set<WageClaim> usedRows, String cause, Runnable onNone) {
+            if (usedRows.isEmpty() || !hold.requiresPayableRows()) {
+                onNone.run();
+            } else {
+                failIfRefused(Optional.of(FileHold.createUsedKeyRefusal(
+                        rows.stream().filter(usedRows::contains).toList(), cause)));
+            }
+        }
+
+        private void claimAndAdmit(StoredPayFile.Builder result) {
+            Runnable admit = () -> {
+                // The run may have been released, or held, while other shards were asked.
+                if (!failIfRefused(hold.findRefusal().or(hold::findRowRefusal))) {
+                    admitFile(result);
+                }
+            };
+            if (isDryRun()) {
+                finish(PayFileReply.newBuilder().setFile(book.putFile(result.setState(State.PASSED))));
+            } else if (needsPaymentClaims()) {
+                claimAmendments(() -> visitBatches(0, new ArrayList<>(), this::claimPayments, admit));
+            } else {
+                admit.run();
+            }
         }
 
         /** The router claims the payments of an implicit file before it writes any, but it reserves no key. */
@@ -349,22 +402,34 @@ final class FileSeal {
             });
         }
 
-        /** Claims {@code batch} and the rows from {@code firstIndex}. A row that another employer has is refused when it is submitted. */
-        private void claimPayments(int firstIndex, List<WageClaim> batch, Runnable onClaimed) {
+        /** Unless the file would be held, a row that another employer has is refused only when it is submitted. */
+        private void claimPayments(List<WageClaim> rows, Runnable onClaimed) {
+            home.shards()
+                    .claimPayments(
+                            rows,
+                            conflicts -> queueStep(
+                                    1,
+                                    () -> refuseUsedRows(
+                                            rows, conflicts, "was sent under another employer", onClaimed)),
+                            this::reportUnavailable);
+        }
+
+        /** Passes {@code batch} and the rows from {@code firstIndex} to {@code visitor}, which must call its second argument in a step. */
+        private void visitBatches(
+                int firstIndex,
+                List<WageClaim> batch,
+                BiConsumer<List<WageClaim>, Runnable> visitor,
+                Runnable onComplete) {
             queueStep(WageClaims.PAGE_ROW_COUNT, () -> {
                 List<WageClaim> rows = book.getPage(fileNumber, firstIndex).getRowsList();
                 batch.addAll(rows);
                 int nextIndex = firstIndex + rows.size();
                 if (nextIndex == file.getRowCount()) {
-                    home.shards().claimPayments(batch, () -> queueStep(1, onClaimed), this::reportUnavailable);
-                } else if (batch.size() >= CLAIM_BATCH_ROW_COUNT) {
-                    home.shards()
-                            .claimPayments(
-                                    batch,
-                                    () -> claimPayments(nextIndex, new ArrayList<>(), onClaimed),
-                                    this::reportUnavailable);
+                    visitor.accept(batch, onComplete);
+                } else if (batch.size() >= BATCH_ROW_COUNT) {
+                    visitor.accept(batch, () -> visitBatches(nextIndex, new ArrayList<>(), visitor, onComplete));
                 } else {
-                    claimPayments(nextIndex, batch, onClaimed);
+                    visitBatches(nextIndex, batch, visitor, onComplete);
                 }
             });
         }

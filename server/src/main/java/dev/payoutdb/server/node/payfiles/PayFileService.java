@@ -309,6 +309,9 @@ public final class PayFileService {
                 content.addConflictIndexes(index);
             }
         }
+        if (request.getKeysWithoutRunCount() > 0 && !employer.getHasPayoutsWithoutRun()) {
+            home.book().updateEmployer(changed -> changed.setHasPayoutsWithoutRun(true));
+        }
         if (request.getRunsCount() == 0) {
             rows.awaitCommit(() -> reply.accept(content.build()));
             return;

@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +80,10 @@ final class RowCheck {
     /** The held row of the same run that this row replaces, with its hold. */
     private @Nullable WageClaim amended;
 
+    /** The open hold's row that this row tries to replace from outside that row's run. */
+    private @Nullable WageClaim foreignHeldRow;
+
+    private boolean hasUsedKey;
     private boolean hasChangedKey;
     private boolean isKnown;
     private boolean isInRun;
@@ -196,6 +199,12 @@ final class RowCheck {
             if (result.getFound() && chain.getLast().hasHold() && !isKeyUsed) {
                 findAmendedRow();
             }
+            if (!isValid && !result.hasStoredReplaces()) {
+                foreignHeldRow = index.readManifest(row.getReplaces()).live().stream()
+                        .filter(other -> book.isAdmitted(other) && isHeldInOtherRun(other))
+                        .findFirst()
+                        .orElse(null);
+            }
             claim = claim.toBuilder()
                     .setIsAmendment(amended != null)
                     .setIsRejected(!isValid && amended == null)
@@ -256,9 +265,9 @@ final class RowCheck {
         }
     }
 
-    private boolean isHeld(WageClaim other) {
+    private boolean isHeldInOtherRun(WageClaim other) {
         long holdId = book.getHold(other).getId();
-        if (holdId == 0) {
+        if (holdId == 0 || book.getPayRunId(other).equals(getDeclaration().getPayRunId())) {
             return false;
         }
         StoredRunHold hold = home.holds().getBook().getHold(book.getPayRunId(other));
@@ -432,6 +441,7 @@ final class RowCheck {
 
     /** The key is in another file, but may have no payout. So the row is compared like a new one, and keeps that file's link. */
     private void compareUsedKey(Claims manifest, List<WageClaim> sameKeyClaims) {
+        hasUsedKey = true;
         // A rebuilt claim may lack values, and a cancelled run's key may be unused.
         hasChangedKey = sameKeyClaims.stream()
                 .anyMatch(other -> !WageClaims.matchesAdmitted(row, other)
@@ -452,9 +462,7 @@ final class RowCheck {
         // Unless the key has a payout already, this row would be sent without the other run's date and approval.
         addCollision(
                 Kind.REPEATED_WAGE,
-                sameKeyClaims.stream()
-                        .filter(other -> !book.getPayRunId(other).equals(payRunId) && isHeld(other))
-                        .toList());
+                sameKeyClaims.stream().filter(this::isHeldInOtherRun).toList());
         if (attempt.getFile().getOrigin() == Origin.DECLARED && !payRunId.isEmpty()) {
             addCollision(
                     Kind.REASSIGNED_KEY,
@@ -581,6 +589,7 @@ final class RowCheck {
                 && !otherFile.getDeclaration().getSalvaged()
                 && otherFile.getOrigin() != Origin.REBUILT
                 && (!book.isAdmitted(other)
+                        || otherFile.getFollowsLoss()
                         || otherFile.getReleasedAtMs()
                                 >= home.context()
                                         .getState()
@@ -592,10 +601,8 @@ final class RowCheck {
     }
 
     private boolean meetsPartOfLostFile(WageClaim other) {
-        OptionalLong lossAtMs = home.context().getState().getLedgers().findDataLossTimeMs();
-        return lossAtMs.isPresent()
-                && attempt.getHold().isInWindow(other)
-                && CollisionRules.mayRepeatLostFile(book.getFile(claim), book.getFile(other), lossAtMs.getAsLong());
+        return CollisionRules.mayRepeatLostFile(book.getFile(claim), book.getFile(other))
+                && attempt.getHold().isInWindow(other);
     }
 
     private boolean isUnansweredCancellation(WageClaim other) {
@@ -704,6 +711,16 @@ final class RowCheck {
     /** Returns whether an admitted file of the run has the same row. */
     boolean isKnown() {
         return isKnown;
+    }
+
+    /** Returns the held run whose row this one tries to amend from outside that run. */
+    Optional<String> findForeignHeldRunId() {
+        return Optional.ofNullable(foreignHeldRow).filter(_ -> amended == null).map(book::getPayRunId);
+    }
+
+    /** Returns whether the row is new to its run, and an earlier row has its key. */
+    boolean hasUsedKey() {
+        return hasUsedKey;
     }
 
     /** Returns whether an earlier row, which has or will get the payout, has this key with other values. */

@@ -43,6 +43,9 @@ final class WageClient {
     /** How long an answered claim counts as the proof that its shard is available. */
     private static final long CLAIM_PROOF_MS = 500;
 
+    /** A shard answers a query in one task. */
+    private static final int MAX_LOOKUPS_PER_QUERY = 1_000;
+
     record Question(Lookup lookup, Consumer<WageReply.Result> onResult) {}
 
     private record Call(int shard, WageQuery.Builder query, Consumer<WageReply> onReply) {}
@@ -67,36 +70,43 @@ final class WageClient {
      */
     void lookUp(List<Question> questions, Consumer<Runnable> onAnswered, IntConsumer onUnavailable) {
         ShardMap shardMap = context.getTopology().getShardMap();
-        List<Runnable> deliveries = new ArrayList<>();
+        Map<Integer, Runnable> deliveriesByCall = new TreeMap<>();
         List<Call> calls = new ArrayList<>();
         questions.stream()
                 .collect(Collectors.groupingBy(
                         question -> question.lookup().getSubject() == Subject.MANIFEST_KEY
+                                        || question.lookup().getSubject() == Subject.FOREIGN_KEY_CLAIM
                                 ? shardMap.getClaimShard(question.lookup().getIdempotencyKey())
                                 : shardMap.getAccountShard(question.lookup().getAccountId()),
                         TreeMap::new,
                         Collectors.toList()))
-                .forEach((shard, asked) -> calls.add(new Call(
-                        shard,
-                        WageQuery.newBuilder().addAllLookups(Lists.transform(asked, Question::lookup)),
-                        reply -> deliveries.add(() -> Streams.forEachPair(
-                                asked.stream(),
-                                reply.getResultsList().stream(),
-                                (question, result) -> question.onResult().accept(result))))));
-        sendCalls(calls, () -> onAnswered.accept(() -> deliveries.forEach(Runnable::run)), onUnavailable);
+                .forEach((shard, ownQuestions) -> {
+                    for (List<Question> asked : Lists.partition(ownQuestions, MAX_LOOKUPS_PER_QUERY)) {
+                        int callIndex = calls.size();
+                        calls.add(new Call(
+                                shard,
+                                WageQuery.newBuilder().addAllLookups(Lists.transform(asked, Question::lookup)),
+                                reply -> deliveriesByCall.put(callIndex, () -> deliverResults(asked, reply))));
+                    }
+                });
+        sendCalls(
+                calls, () -> onAnswered.accept(() -> deliveriesByCall.values().forEach(Runnable::run)), onUnavailable);
     }
 
-    /** Claims those of {@code payments} that no other employer has, and calls exactly one of the callbacks. */
-    void claimPayments(List<WageClaim> payments, Runnable onCommitted, IntConsumer onUnavailable) {
+    private static void deliverResults(List<Question> questions, WageReply reply) {
+        Streams.forEachPair(
+                questions.stream(),
+                reply.getResultsList().stream(),
+                (question, result) -> question.onResult().accept(result));
+    }
+
+    /** Claims {@code payments}, and calls exactly one of the callbacks. {@code onCommitted} gets those that another employer has. */
+    void claimPayments(List<WageClaim> payments, Consumer<Set<WageClaim>> onCommitted, IntConsumer onUnavailable) {
         sendClaims(
-                payments,
-                this::getPaymentShard,
-                PayFileRequest.Builder::setClaimPayments,
-                _ -> onCommitted.run(),
-                onUnavailable);
+                payments, this::getPaymentShard, PayFileRequest.Builder::setClaimPayments, onCommitted, onUnavailable);
     }
 
-    /** As {@link #claimPayments}, also for rows of the employer default. {@code onCommitted} gets those that another employer has. */
+    /** As {@link #claimPayments}, also for rows of the employer default. */
     void claimStoppedPayments(
             List<WageClaim> payments, Consumer<Set<WageClaim>> onCommitted, IntConsumer onUnavailable) {
         sendClaims(

@@ -17,12 +17,14 @@ import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageQuery;
 import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.core.proto.WageReply.Wage;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ledger.LedgerTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -56,8 +58,20 @@ final class WageImport {
                         .findFirst()
                         .filter(first -> first.getStart().getRulesVersion() < FIRST_RULES_VERSION)
                         .isPresent();
+        return Math.max(getLossEpoch(), precedesFiles ? 1 : 0);
+    }
+
+    private long getLossEpoch() {
         return Math.max(
-                Math.max(ledgers.getDataLossEpoch(), homes.getShardRow().getLostFileEpoch()), precedesFiles ? 1 : 0);
+                context.getState().getLedgers().getDataLossEpoch(),
+                homes.getShardRow().getLostFileEpoch());
+    }
+
+    /** Returns whether a file that is sealed now would have been within {@code duplicate_window_ms} of a lost one. */
+    boolean followsLoss() {
+        OptionalLong lossAtMs = context.getState().getLedgers().findStartTimeMs(getLossEpoch());
+        return lossAtMs.isPresent()
+                && context.getWallClockMs() - lossAtMs.getAsLong() < context.getSetting(Setting.DUPLICATE_WINDOW_MS);
     }
 
     /** Returns whether the shards may have payouts of runs that no file lists. */

@@ -135,7 +135,16 @@ public final class WageServer {
         if (lookup.getSubject() == Subject.MANIFEST_KEY) {
             return result.setFound(state.getManifests().containsKey(lookup.getPayRunId(), lookup.getIdempotencyKey()));
         }
+        if (lookup.getSubject() == Subject.FOREIGN_KEY_CLAIM) {
+            String accountId = state.findClaim(lookup.getIdempotencyKey());
+            return result.setFound(accountId != null && !accountId.equals(lookup.getAccountId()));
+        }
         StoredPayoutOrBuilder payout = state.findPayoutView(lookup.getIdempotencyKey());
+        if (lookup.getSubject() == Subject.PAYOUT_OUTSIDE_RUN) {
+            return result.setFound(payout != null
+                    && !state.isPayRunUnknown(payout)
+                    && !payout.getEvidence().getPayRunId().equals(lookup.getPayRunId()));
+        }
         if (lookup.getSubject() == Subject.CHAIN) {
             findUnlinkedPayout(lookup.getAccountId(), payout).ifPresent(result::setUnlinkedPayout);
             Optional.ofNullable(state.findPayoutView(lookup.getReplacementKey()))

@@ -243,7 +243,12 @@ public final class LedgerTable {
 
     /** Returns the wall-clock time at which {@link #getDataLossEpoch} started, if there is one. */
     public OptionalLong findDataLossTimeMs() {
-        Ledger ledger = find(getDataLossEpoch());
+        return findStartTimeMs(getDataLossEpoch());
+    }
+
+    /** Returns the wall-clock time at which {@code epoch} started, if it has a ledger. */
+    public OptionalLong findStartTimeMs(long epoch) {
+        Ledger ledger = find(epoch);
         return ledger == null ? OptionalLong.empty() : OptionalLong.of(ledger.row.getPromotedAtMs());
     }
 
