@@ -38,3 +38,22 @@ These were compared by reasoning. Only the last was built.
 
 If the provider changed twice in a lost part of the log, and no file lists the middle one in `provider.retired`, nothing
 knows of it.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Values in force
+
+No single machine's file decides what a promise depends on. Each shard's log holds its nodes and witnesses with their
+sites, the provider, `same_bank_urls`, `not_processed_statuses`, `sign_off`, `provider_request_bound_ms`, `receipt_lag_bound_ms`, `refusal_lag_bound_ms`, `refusal_trust_version` and `remote_bodies_enabled`. These are its
+**values in force**. One changes when the files of two of the shard's witnesses agree on a new value.
+
+| A process whose file differs | Effect |
+|---|---|
+| Node | It uses the values in force, and can be promoted. If its nodes or sites differ, the records that it holds do not permit the witnesses to trim theirs. If its file leads to a replaced witness, its promotion needs both other witnesses. |
+| Witness | It counts in every quorum, and the other two outvote it. |
+| Gateway | It gets no payouts unless it has the provider in force. |
+
+A forced failover or a restore can install witnesses whose files are out of date. So afterwards, a differing value applies
+only once you confirm it. If the files list the provider in force as `retired`, nothing is sent until then. `status` shows the command:

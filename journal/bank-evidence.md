@@ -45,3 +45,22 @@ A later payout for the same payment could have been refused or left uncertain. I
 - A cursor that the bank no longer accepts would have blocked sending for good after the next power cut. Probing the first page to recognize that was rejected, because a flaky
   bank would cause rereads of the whole log. The adapter says it explicitly.
 - The cursor's record broke a scripted test that assumed that no record lies between two payouts.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The first start
+
+A new cluster accepts payouts at once, and sends none until it has read the bank's whole receipt log. That needs no operator. If it takes
+more than 5 s, `status` shows `receipt_log_unread`. The log may still hide payments of another system, so each shard
+also waits for the bank's lag bound, 5 minutes by default, and reads the log again. The same holds when the provider changes. For an unused bank account, `assume_unused_bank` skips that wait. Afterwards the cluster reads the new part of the log every 10 s.
+
+A cancellation during the wait stops its payouts for good, but they stay `pending`, because an earlier system may have paid them. A cancelled run reports them as `undecided`.
+A cancellation by key, or a write-off, is recorded and gets 503 with the outcome `unknown`. Repeat the request after the wait to learn the result.
+While the outbox is paused, the payouts stay `pending` after the wait too, until that repetition or the resume.
+If the earlier system's payment of a cancelled key was declined or returned, the payout is owed, but `reissue` refuses it. Write it off, or pay it under a new key with `replaces`.
+
+### `provider_request_bound_ms`
+
+The provider's bound on a request's lifetime plus its receipt's delay, or 0 for none. After it, an uncertain payout is sent once more if a lookup and the log of the bank that got it both lack its key. An unexplained receipt on any shard stops these resends, because the bank may have altered a key. So they wait until every shard has read the log. **A provider that breaks the bound pays twice,** so set it only from a contract.

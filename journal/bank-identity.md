@@ -40,3 +40,29 @@ The random runs found a case that we had missed. A gateway had seen the account 
   after a restart or the old token's expiry, and nothing but the bank can tell the two apart. So it is an assumption of the guarantees.
 - A bank that was retired before its first anchor is never proven.
 - A bank whose lookups fail gets no payouts. The old probe let them through, and their lost replies could not be settled.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The bank's identity
+
+A URL can lead to the wrong server, such as the bank's sandbox or a load balancer's error page. So a gateway uses a server only after a **probe** has proven it:
+
+| Proof | The reply to the probe must | It is learned |
+|---|---|---|
+| Anchor receipt | Have one of three receipts that the bank has shown before | From the first receipts that are older than the lag bound. Newer ones replace them every hour. |
+| Account ID, if the bank names one | Name the same account, as must every other reply | From `bank_account_id`, and from the bank's first reply |
+
+Both are stored in each shard's log. A probe is a lookup, and no other answer passes, whatever its status. Until there is an anchor, any well-formed answer passes, so check the bank at the first start.
+
+A gateway probes before it sends after 5 s of idleness, after a failed request, and every 5 minutes. While it sends, it probes once a second, or once in 100 requests if the bank's rate is lower. Each lookup and each changed page of the log needs a probe of its own.
+
+If the server fails the proof, payouts stay `pending`, and `status` reports `bank_identity_mismatch`. A route can also change between two probes:
+
+| The other server | The payouts that it got meanwhile |
+|---|---|
+| Names another account | Become `uncertain` |
+| Cannot be told apart, because the bank names no account | Show as `paid`. Once the route is repaired, `receipts_missing` names each of them. |
+
+A bank may drop old receipts from its lookups, or rename the account. Once it has confirmed that, make the cluster learn the identity again with `payoutdb configuration confirm bank_identity=URL --all`.

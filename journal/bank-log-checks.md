@@ -98,3 +98,22 @@ because their audit expects late receipts within minutes. `BankLogIT` repeats tw
 
 Each lookup of the rereading moved `reread_index`, and every read of the log then committed it. 8 of 3,000 random seeds failed, because no instant came at which every follower had stored the whole log.
 The index now goes along with any other progress, and causes a commit by itself only every 10 minutes. A new primary repeats at most that much of a pass.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Checks of the log
+
+| The bank must | The check | If it fails |
+|---|---|---|
+| Log each receipt within the lag bound | Each shard searches the log for every receipt that its requests got. | `receipts_missing`, with the keys |
+| List the log oldest first | Those receipts must follow the cursor that the shard had stored before the request. | The same |
+| Keep each result as it is, and append a return instead | Each shard looks its receipts up again and again, for `return_period_ms`, 14 days by default. | A conflict for a changed entry or a deleted return, and `receipts_missing` for a deleted receipt |
+
+A replacement is sent only within 10 s after the third check has passed for each failed payout that it replaces, however old that is. It stays `pending` while that bank does not answer,
+unless the bank is removed from the topology. A lookup need not list returns: the shard then reads the page of the log that had the return, and the whole log if it is not there.
+
+A shard trusts its cursor only once the second check has passed, and while it has no unaccepted missing receipt. Otherwise it reads the whole log after a restore, a power cut, an outage or a pause, at about 70,000 receipts a second.
+
+A lookup takes 1,000 receipts. A shard sends one every 5 minutes, or as many as it needs for one pass a day. The whole cluster sends at most two a second.

@@ -143,3 +143,24 @@ We had rejected this, because every throttled end of a payroll would raise the c
 
 The first version still counted the wait from the refusal, because 5 s of being pending is only a short outage. On a real cluster it paid 21 of 39 manual deliveries twice: the bank had refused another shard for much longer.
 The wait now counts from the next acceptance, or from when the payouts become uncertain, which adds at most 5 s.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### After an outage
+
+During an outage or a pause, someone may pay pending payouts by other means. So those payouts are sent only after a read of the bank's log that
+begins one lag bound after the end. An outage is any of these, if it lasts for `min_bank_outage_ms`, 5 s by default:
+
+| Outage | Later payouts |
+|---|---|
+| No gateway can send, because of the bank or a restart. A minute without a primary, and a forward jump of the primary's wall clock, count too. | Wait too, for at most one lag bound if outages recur |
+| Every submission fails or is throttled | The same |
+| One gateway has failed, and the bank has accepted no request and answered no read of its log since | Are sent |
+
+A new primary continues an outage that its predecessor saw. A further outage or a failover starts the wait again, so outages that recur within each lag bound keep the earlier payouts pending until you raise `min_bank_outage_ms`. After a shorter time in which no gateway could send, the wait is at most `min_bank_outage_ms`. Meanwhile the shard accepts payouts, and `status` reports `receipt_log_unread`
+with the remaining time. A failover with a healthy bank has no wait.
+After its own read, a shard waits up to 15 s for the others', because only they can attribute a payment that names another `account_id`.
+
+Only a submission shows that an outage of submissions has ended. So each shard shows one payout as `uncertain` for a lag bound, reads the log, and then sends it as a trial. Do not resolve that payout or deliver it.

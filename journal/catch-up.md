@@ -107,3 +107,35 @@ The rest of the profile is flat: hash lookups that miss the CPU's cache, and Pro
 
 In the first 12 s of the first run, the loop used 5.1 s of CPU time, the threads that read and write the store 4.4 s, the collector 3.0 s and the compiler 2.0 s. So the remaining limits are
 the loop, and then the one thread that sorts and writes each generation.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Detection and catch-up
+
+The primary sends heartbeats through its commit path, and the witnesses tell the followers when they stop. The standby becomes a candidate when two witnesses report
+that the primary has exited or is silent, and a seal quorum answers. The code is in `witness.PrimaryLiveness` and `failover.FailureDetector`.
+
+The standby begins to **catch up** earlier, as soon as heartbeats are late or one witness reports an exit. It copies the log from the nearest witness, and applies the records that a witness knows to
+be committed. It stops applying at a chunk without bodies. The witness streams up to twelve pages ahead of the standby's fsyncs, and other threads than the two event loops read, encrypt and parse them.
+A copy that would take seconds tries a second witness, and keeps the faster one. If the primary turns out to be alive, nothing has to be undone.
+
+The standby's durable **replay point** is the last position that it is proven to have had while the primary lived. The records after it are the **gap**.
+Replication advances the replay point. A copy from a witness or a peer does so only when the primary confirms it: the standby reports the fsynced copy, and the primary answers after two
+witnesses have confirmed its epoch. So a wrong suspicion shrinks the next ledger, and a copy after the death does not. `payouts_at_risk` counts from the same point. The code is in `failover.CatchUp` and `shard.ReplayPoint`.
+
+### The ledger is a range
+
+A ledger is stored as a range of positions, so a promotion does not have to rewrite each payout's row. The exception is a gap that the candidate
+copied partly without bodies, as in evidence-only mode. The epoch start then also records where the first chunk without bodies begins.
+
+| Part of the gap | Its entries | Code |
+|---|---|---|
+| Before the first chunk without bodies. By default, that is the whole gap. | A read sees that the payout's commit position is in the range, and shows it as `recovered`, with the source `log`. The payout's version is at least the epoch start's position. | `state.ledger.LedgerRanges` |
+| From that chunk on | Every node marks the payout's row `unresolved`, even a node that has the body, so that all states stay equal. Only a recovered-body record changes that. | `state.transitions.LedgerTransitions` |
+
+A node that has applied a chunk without bodies serves no read until an epoch start has put that chunk into a ledger.
+
+Each node keeps running totals for its last four million payouts, in buckets of 256 positions, so it adds up a ledger without reading the entries. It reads
+their rows only if the buckets do not cover the gap, as after a restart.

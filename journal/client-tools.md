@@ -269,3 +269,49 @@ write stalled for its timeout once a minute, and after each refused read. Now a 
 background, and refusals are remembered separately for reads and writes.
 
 `getToken` could merge tokens locally, but the SDK would then need a second copy of the token's format. It asks a router.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Retries
+
+A request is repeated with the same key after a connection failure, a timeout, a 408, a 429 or a 5xx, on the next router.
+A failover or switchover is not repeated once its outcome is unknown.
+
+A router that did not answer gets no further request until a background probe succeeds. A router that refused a read is
+avoided for reads only, and one that refused a write for writes only. After 15 s, a single request tries it again.
+
+While requests take over 50 ms, the SDK also times a probe of the router and of the next one in its list. A router that takes more than twice
+as long, plus 20 ms, is avoided until its probes are fast again.
+
+Only a router's reply decides an outcome. The SDK recognizes one by the `Payoutdb-Reply-To` header, or by
+the commit of the very payout that it sent. If a load balancer answers instead, with any status, the outcome is unknown.
+A `state` that this SDK does not know is read as `UNCERTAIN`.
+
+| `ClientOptions` | Default | Meaning |
+|---|---|---|
+| `setConnectTimeout`, `setRequestTimeout` | 2 s, 20 s | Limits of one attempt |
+| `setRetryTimeout` | 60 s | No retry starts later than this after the first attempt |
+| `setBackoff` | 50 ms to 2 s | It doubles, has jitter, and is added to `Retry-After`. A proxy's `Retry-After` delays only its own URL. |
+| `setEnforcesProxyDelay` | off | A proxy's `Retry-After` also holds back new requests, for a caller that makes its own retries. |
+| `setFailureListener` | none | Gets the first transient error of each attempt, and its `Retry-After`. |
+| `setRetryBudget` | 1,000, and 100 a second | Retries of all requests together. Without budget, a request fails at once. |
+| `setBatchSize` | 1,000 | Items in one request. A body that is too large is split. |
+| `setCaFile` | the JDK's authorities | A PEM file. Plain HTTP is accepted for loopback only. |
+
+### Resolving uncertain payouts
+
+`uncertain resolve FILE` closes payouts with the bank's answers: `paid`, `declined`, or `cancelled` if the bank never received
+the payout. `--dry-run` shows the counts and amounts, and changes nothing. Running it again is safe.
+
+| File | How to give the answers |
+|---|---|
+| From `uncertain export` | Fill in the columns `resolve_as` and `bank_confirmation`. A payout that has changed since the export is refused. An export without its closing rows may be cut off, and needs `--allow-partial-export`. |
+| The bank's own | Name its columns and its wording, as in `--column idempotency_key=Reference --column resolve_as=Result --answer 'NOT FOUND=cancelled'`, and pass `--bank-confirmation`. |
+
+`--as` answers the rows whose `resolve_as` is empty. It is refused if such a row has a value in an unknown column, which
+might be the real answer. Name that column with `--column` or `--ignore-column`.
+
+A row is refused if its `amount`, `currency` or the end of its `account_number` differs from the payout's. `--column` and `--ignore-column` apply to
+these too. A file in which two different rows say that one key is paid is refused. A payout that an operator recorded as `declined` can be resolved again as `cancelled`. While lost orders are repeated, a `pending` payout can be resolved too.

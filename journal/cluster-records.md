@@ -32,3 +32,22 @@ Only an explicit entry in a credential file revokes a token. If a missing entry 
 - A withdrawal needs [both coordinators outside its site](bugs/old-coordinator-revives-declaration.md). At first any two sufficed, and the site
   counted as lost while the one surviving copy was down.
 - While the one surviving copy of a declaration is down, and the other disk that had it is old, the site does not count as lost. The witnesses then keep more, and not less.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Configuration
+
+Each machine has its own topology file, and any one may be wrong. So the fields that a promise depends on are stored in each
+shard's log, as its values in force. The primary polls its witnesses, and commits a new value when two of their files
+agree on it. Each batch records its provider, so that its receipts are sought at the right bank after a change.
+
+Site declarations and token revocations apply to the whole cluster. Each coordinator keeps a copy that only grows, and the copies are
+merged twice a second, so one old disk cannot undo a declaration or a revocation. A withdrawal is acknowledged once both coordinators outside its site have it. After a
+restart, a declaration is in force only once those two have compared their copies, or it is repeated. The code is in `configuration.ConfigurationUpdater` and `protocol.RecordReplica`.
+
+### Coordinator
+
+The directory holds ZooKeeper's `myid` and `version-2/`, and the file `cluster-records` with the site declarations and token revocations. Formatting adds `initialize`, which ZooKeeper deletes at its
+first start. An empty member without that file does not vote until it has synced from a quorum of the other two.

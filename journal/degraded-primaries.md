@@ -4,7 +4,7 @@
 
 Release 0.3.0 failed over only from a primary that was silent at the witnesses. On separate machines, a primary with a disk of 40
 operations a second raised the median acknowledgement from 45 to 668 ms while `status` said OK. One that no gateway reached paid nobody
-for as long as the cut lasted. [Slow machines and partial partitions](../docs/partial-failures.md) has the resulting rules.
+for as long as the cut lasted. [Slow machines and partial partitions](../docs/primary-role.md#slow-machines-and-partial-partitions) has the resulting rules.
 
 ## How to measure slowness
 
@@ -86,3 +86,104 @@ The limits are about 2.5 and 5 times the peak load that the system is sized for.
 
 The server has no test switches, so `cluster fault slow-disk` attaches a Java agent that delays `FileChannel.force`. A device limit would need root.
 The real limit of 40 operations a second gave about the same reaction times as the agent's 200 ms.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### When a primary is degraded
+
+| Finding | Condition | It must last |
+|---|---|---|
+| Slow | Two witnesses find that fewer than 4 of its 10 heartbeats a second are fast. A heartbeat is slow above `slow_commit_ms` (200), or above twice the probe time of a follower in the same site plus 20 ms. | `slow_primary_timeout_ms` (4.2 s). A new primary gets 10 s. |
+| Cut from the gateways | No gateway that reaches the bank gets an answer from it | 2 s |
+| Cut from a router | A router gets no answer from it | 2 s if no router reaches it, even through a gateway's relay. Otherwise 10 s. A router that has never had its answer waits 10 s more. |
+
+A longer `failure_timeout_ms` lengthens these times too. A heartbeat takes the path of a commit, so it measures the primary's disk,
+CPU and network together.
+
+### Which follower takes the role
+
+Twice a second, each follower probes how long its own commits would take: it times an fsync and a round trip to the witnesses. A follower is **eligible** if that probe is fast,
+and if it is connected to a gateway and to every router that the primary is connected to. Followers in the primary's site act first, and each further one waits
+`candidate_backoff_ms` longer. A cut from routers moves the role to another site only if at least half of the routers are cut off.
+
+The follower asks the primary for a switchover. It starts a failover instead if it is more than 1.5 s behind, or if the switchover takes over
+1.5 s. During an **outage**, when the shard acknowledges nothing or pays nobody, it gives the switchover only 0.5 s.
+
+### When nothing moves
+
+| Situation | Reason |
+|---|---|
+| Most other shards of the witness group are slow too | It is general overload, a slow site or slow witnesses. Primaries with the same host in their address are not compared with each other. |
+| The shard's **load** is over 5,000 operations a second, or that of most shards of its witness group is over 2,500 | The load would slow the next primary too. |
+| No follower is eligible | A move would gain nothing. |
+| The shard has replaced a degraded primary in the last minute, and there is no outage | This **backoff** doubles with each repetition, up to 16 minutes. |
+| The cluster uses manual sign-off or evidence-only mode, no switchover is possible, and there is no outage | A failover would stop payments, or could leave payouts unresolved. |
+
+An operation is a log record, a delivered payout, or 8 reads on the primary. A large record counts once for each 200 bytes. The load is the
+rate of the last second, or half the mean of the last 30 s if that is more. 300 payouts a second are about 1,000 operations. The limits do not apply while the primary's own
+fsyncs take longer than `slow_commit_ms`, and a follower with a fast disk keeps up with the same load.
+
+None of this delays the failover from a silent primary. Two faults are not detected as a degraded primary: an fsync that is only 30 ms slower than normal,
+and a link to the routers or gateways that is slow but not cut.
+
+### Quarantine
+
+The old primary is **quarantined** for 10 minutes. That doubles with each repetition, up to 160 minutes. If the role had to leave the
+site, all the site's nodes are quarantined. The role does not return to a quarantined node, and such a node is the last choice as
+standby. It still replicates and serves reads, and it is promoted if no other node remains.
+
+The quarantine is in the shard's log, so it survives restarts. An operator's switchover to the node ends it, and the backoff too.
+
+### What `status` says
+
+```console
+$ bin/payoutdb status
+WARNING  node-0-0, node-1-0: Two witnesses see the primary commit slowly. It keeps the role, because most other shards are slow too. Next: ...
+WARNING  witness-0-east, witness-0-central: Most of its fsyncs take over 50 ms. Next: Check its disk, and the disk's limit of operations.
+```
+
+| Code | Holds when |
+|---|---|
+| `primary_degraded` | Followers find the primary degraded. The message says who sees that, and why it keeps its role. It is critical during an outage. |
+| `node_quarantined` | The node is quarantined. This is a note, with the reason and the remaining time. |
+| `process_slow` | Most timers of the process ran over 20 ms late in the last 5 s |
+| `disk_slow` | Most of its fsyncs took over 50 ms in the last 5 s |
+| `link_slow` | Most of its answers to a router took over 250 ms. If nearly all processes' did, the router is named instead. |
+| `link_cut` | The process runs, and the named others have had no connection to it for 3 s |
+
+For each of these codes except `node_quarantined`, the alert `PayoutdbProcessDegraded` names the process at once. Routers send reads to the followers that answer
+fastest, so reads avoid a slow one. The SDK avoids a slow router.
+
+### Cut links
+
+Each pair of process kinds was cut for 12 s: in both directions, only from A to B, and only from B to A. A cell with three values has them in that order.
+"Followers" are the four of one shard, and each other plural means all processes of that kind. The history check passed, and all
+195,188 payouts were acknowledged and paid.
+
+Each figure is one run of `bin/payoutdb bench partial-failure --payouts-per-shard 100 --reads-per-shard 100 --remote-fraction 0.3 --fault cut:A:B`,
+or `cut-one-way:A:B`, on two shards and a heavily shared machine. An interruption under 0.75 s counts as none.
+
+| A | B | Interruption of acknowledgements or payments, s | Change of primary | Condition | Reported after, s |
+|---|---|---|---|---|---|
+| Primary | Followers | None | None | `link_cut` | 7.2, 7.2, 7.3 |
+| Primary | Witnesses | 2.1, 3.3, 3.5 | Failover | `link_cut` | 8.5, 6.8, 7.7 |
+| Primary | Gateways | 2.7, 2.7, 2.8 | Within the site | `node_quarantined` | 2.9, 2.9, 3.1 |
+| Primary | Routers | 1.1, 1.0, 1.1, until a gateway relays | Within the site, after 10 s | `process_unreachable`, then `primary_relayed` | 2.6, 2.6, 1.9 |
+| Primary | Coordinators | None | None | `link_cut` | 6.1, 5.8, 5.8 |
+| Followers | Followers | None | None | `link_cut` | 6.1 |
+| Followers | Witnesses | None | None | `link_cut` | 6.3, 5.9, 6.5 |
+| Followers | Gateways | None | None | `link_cut` | 6.7, 6.5, 6.9 |
+| Followers | Routers | None | None | `process_unreachable` | 2.2, 2.1, 2.1 |
+| Followers | Coordinators | None | None | `link_cut` | 5.7, 6.0, 6.5 |
+| Witnesses | Witnesses | None | None | None. They talk only at a start or for a repair. | |
+| Witnesses | Gateways | None | None | `gateway_without_recorder` | 6.7, 6.6, 7.9, in a separate run |
+| Witnesses | Routers | None | None | `process_unreachable` | 3.3, 3.0, 3.2 |
+| Witnesses | Coordinators | None | None | `link_cut` | 5.9, 6.2, 6.3 |
+| Gateways | Gateways | None | None | None. They do not talk. | |
+| Gateways | Routers | None | None | `process_unreachable` | 1.9, 1.6, 1.7 |
+| Gateways | Coordinators | None | None | None | |
+| Routers | Routers | None | None | None. They do not talk. | |
+| Routers | Coordinators | None | None | `process_unreachable` | 1.6, 1.6, 1.8 |
+| Coordinators | Coordinators | None | None | `coordinator_without_quorum` | 3.5, in a separate run |

@@ -128,7 +128,7 @@ In each rolling restart, no ledger waited for an operator, and 8 to 11 writes go
 
 ## Slow machines and partial partitions
 
-[Partial failures](../docs/partial-failures.md) explains the reactions. 16 separate machines ran 3 shards at the default load, at commit b1355af. The shards started empty, which is easier
+[Partial failures](../docs/primary-role.md#slow-machines-and-partial-partitions) explains the reactions. 16 separate machines ran 3 shards at the default load, at commit b1355af. The shards started empty, which is easier
 than full ones. Each fault lasted 11 s, on the machine with shard 0's primary and two replicas of other shards. The disk limit, the delay and the loss applied to
 that whole machine. The CPU limit was SIGSTOP for 90 ms of every 100. All 463,396 payouts were acknowledged and paid once.
 

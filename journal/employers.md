@@ -102,3 +102,32 @@ Two shards and all their processes ran on 4 cores of a machine with a load avera
 
 So an employer's payout costs up to 40% more, which I attribute to its payment claim. Routers still send one admission for each request, and one claim message for each of its shards.
 I did not batch them. Employers spread over all shards, so 120,000 rows a second are 3,000 on each of 40 homes, against the 11,000 that one home admitted earlier. A batch would also make one employer wait for another's slow comparison.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Employers
+
+| Feature | Mechanism | Code |
+|---|---|---|
+| Own IDs | The router adds the employer's prefix to every ID of a request, and removes it from the reply. Primaries filter lists by that prefix. | `EmployerScope` |
+| Reruns under another employer | After its admission, a payout of an employer other than `default` commits a **payment claim** on the shard where `default` would store it. A declared file's seal claims all its rows between the verdict and the admission. After a data loss, that shard reads its claims from all shards' payouts, and takes no new payout until then (`file_rebuild_pending`). | `PaymentClaimStep`, `PaymentClaims` |
+| Runs by pay time | The home shards name a page's runs, and all shards then sum them. | `PayTimeIndex` |
+
+### A rerun under another employer
+
+Under a wrong or omitted employer, a file's keys are new. So the first employer that submits a payment, or has a declared file with it admitted, owns it. Another employer's payout with the same key, account ID, amount
+and destination gets `idempotency_conflict`, with the field `employer`. That also holds if the first one was cancelled, or its client was killed.
+A dry run and a file with findings own nothing. The unsubmitted rows of `default`'s files have no owner, nor have those whose claim a data loss took.
+Another employer can therefore pay them. A later rerun under the first one then gets the conflict, and its correction gets a finding.
+
+| Case | Remedy |
+|---|---|
+| It is a rerun | Repeat it under the first employer. An operator finds that one with `pay-run find ID`. |
+| The first employer was the wrong one | Cancel its run. Pay the stopped rows under the right employer, with a new run ID and new keys. |
+| It is another wage, such as two equal garnishments under equal IDs | Give it another key or `split`. |
+
+For this, a payout of an employer other than `default` needs two more shards: its employer's home shard, and the shard of its account ID without the prefix. A declared file needs the latter for all its rows before it is admitted.
+After a restore or a forced failover, a shard takes no new payout until it has read the lost owners from every shard.
+A row whose key or amount has changed as well is not recognized.

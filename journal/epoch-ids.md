@@ -171,3 +171,25 @@ A running node that continues old disks used to start a restore, and archive its
 
 A restarted witness's refusal of an unconfirmed grant made it reachable again, and left its previous process's `readmitted` in the primary's status. A cluster test waited for that flag, destroyed a
 site 0.6 s after the restart, and had no seal quorum. An operator could have done the same. The status now shows no readmission while a witness refuses the grant.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Forks
+
+Old disks make the coordinators issue an epoch number again. So the number only fences, and each epoch also has a random **epoch ID**, which chunks, session
+tokens and cursors carry. Two logs that share a record share all before it. One function, `protocol.Ancestry`, therefore tells whether one history is an ancestor of another, a
+descendant, or a **fork**.
+
+| Who is compared | Result |
+|---|---|
+| A node has committed records that restarted witnesses lack, and fewer than two of them contradict it | No node is promoted without an operator. If all three witnesses lack the records, they tell their other shards, which start a restore. |
+| Two witnesses, or the primary, contradict a node | The node is never promoted automatically, and blocks no other. It answers no read, serves no copy, and reloads once a primary tells it to. That primary then takes an epoch number above the fork's. A fork with a forced epoch also needs two witnesses of every other group to lack that epoch. |
+| A primary meets a witness process that it does not know | It first has its epoch confirmed by the coordinators or by two witnesses. Until then that witness refuses its appends. So a primary that has outlived a rollback steps down. It also confirms its epoch before it announces itself to a fork or a silent node. |
+| A router or a gateway knows an epoch that the confirmed primary lacks | They never lower their epoch, so the primary takes a higher number. |
+| A witness has a fork | The primary replaces its log. A seal with two readmitted witnesses does not rank it. |
+| A token names a record on a fork | `token_lost`. A node says so only with a freshness proof, because it could be the fork itself. |
+
+A node that has just started answers no read until it has been compared. Epochs of releases before 0.7.0 have no ID, and nodes compare those by a hash of their starts.
+The code is in `shard.ForkDetector`, `failover.PeerHistories` and `commit.GrantConfirmation`.

@@ -415,3 +415,42 @@ Times are in ms. The steady p50 is that of the median second among the last five
 
 The crashes differ mainly between the gap's copy and the sign-off, which took 307 to 535 ms. The preload is 24% slower than in 0.3.0, and these runs do not show why.
 The steady p50 is 6 to 7 ms higher. By calculation, the longer commit interval explains about 5 ms of that.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The phases of a recovery
+
+`shard.Recovery` has these phases, their timeouts and their invariants. Each recovery logs the time at which each phase began.
+
+| Phase | What happens | Code |
+|---|---|---|
+| Take the epoch | The candidate takes the next epoch with a compare-and-set at a coordinator. To save a round trip, the coordinator forwards the seal request to the witnesses. | `failover.Candidacy` |
+| Seal | Each witness fsyncs the new epoch for this one candidacy, and permanently refuses older ones. The candidate selects the witness log with the highest `(epoch, position)`. | `failover.SealQuorum` |
+| Copy the tail | The **tail** is the part of that log that the catch-up has not applied. Its records keep their positions. The last ones come with the replies to the seal. | `failover.GapCopy` |
+| Apply the tail | The candidate commits an **epoch start**, a record with the gap's range of positions. It then applies the tail, and that range becomes a ledger. Writes and pulls are held until then, because the state may lack keys. | `state.transitions.LedgerTransitions` |
+| Configure | A new shard commits its first values in force. Writes resume after this phase. | `configuration` |
+| Fence | Each gateway abandons the batches that it has not begun to write, and reports the others. The request went out right after the seal, so the answers have usually arrived. For a silent gateway, the primary waits until its send deadline has passed. | `outbox.GatewayFence` |
+| Recover bodies | Missing bodies are read from witnesses and nodes, and checked against their hashes. None is missing by default. The phase waits for a slow source, but skips one that has been silent for 2 s. | `reconciliation.BodyRecovery` |
+| Cross-check | The gap's batches are compared with the bank's receipts. | `reconciliation.StoreCrossCheck` |
+| Query the provider | Payouts that are still uncertain or unresolved are looked up at the bank. | `reconciliation.ReceiptLookups` |
+| Commit the result | The ledger is signed off automatically if no source contradicts another, or by an operator under the manual policy. Reads resume at the result, and sending at the sign-off. | `reconciliation.Reconciler` |
+
+Usually no phase after the tail has to wait. One commit then holds the first 200 held writes, the open batches' outcomes, the result, the sign-off and the first batch.
+
+Followers get the gap once it is reconciled, and at the latest 2 s after the new primary has applied it. The old primary comes back as a follower, and offers any bodies that are missing.
+
+### The cross-check
+
+Each gateway stores the receipts that the bank returned to it. Before the sign-off, they are compared with the gap:
+
+| Batches | Comparison |
+|---|---|
+| Those with an outcome in the gap | One digest for each batch covers every key, payment hash, receipt ID and result. The gateway computes and stores it when the bank's receipts arrive, and the candidate computes it from its payouts. |
+| Those without an outcome | Each receipt in the gateway's report is compared with the payout of its key. |
+| All, after any difference | Every receipt of that gateway is read and verified. One that contradicts the log blocks the sign-off. |
+
+Every receipt is also read after a forced failover, after a restart that lost the candidate's digests, and to reconstruct missing bodies. The ledger lists
+a gateway that did not answer as unreachable. A few seconds after the recovery, the primary also compares the shard with the bank's whole receipt log, in the background,
+and attaches the result to the ledger.

@@ -134,3 +134,42 @@ After the fix, the new connection to central was ready at most 1,138 ms after th
 So 1,100 ms would leave 22 ms, and the default is **1,150 ms**.
 
 Not measured: east again after the fix, an idle cluster with real loss, and pauses on a starved machine. There a paused primary now has about 170 ms to be scheduled, instead of about 300.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Detecting a death
+
+Two of the three witnesses must agree that the primary is dead. A wrong decision loses nothing, because the seal fences the old
+primary. If the standby does not act, the replicas follow in turn, `candidate_backoff_ms` apart.
+
+**An exit.** When a witness loses its connection to the primary, it dials again. If that connection is refused, or is closed before
+any reply, the witness tells the shard's other nodes that the process is gone. A firewall rule that resets and rejects
+connections has the same effect. Any later message from the primary withdraws that report.
+
+**Silence.** A primary sends each witness a message at least every 50 ms. Every 100 ms it also completes a heartbeat, which needs its own
+disk and two witnesses. A witness reports the primary, or a candidate, as dead in any of these cases:
+
+| The witness has not seen | For |
+|---|---|
+| Any message | The failure timeout, plus two round trips to the primary's second-nearest witness |
+| A completed heartbeat | 1.25 failure timeouts. This time restarts once when the primary resumes after a pause. |
+| Progress of a candidate | Two failure timeouts |
+
+With the default timeout, no single pause or packet loss under 1 s causes a failover. After a packet loss, TCP can wait another
+second before it retransmits. So a primary that has had no reply for 300 ms keeps dialing new connections, and uses the first that works.
+
+A primary that still sends, but completes no heartbeat, may only be overloaded. So a lagging follower also waits for as long as its gap would take to recover, up to 10 s.
+The standby applies that gap meanwhile.
+
+A follower times one fsync of its own during the silence. If that stalls too, as on shared storage, the follower waits that much longer, up to three failure timeouts.
+
+If a replaced primary turns out to be alive, the failover was false. Each false failover of the last 30 s adds one failure timeout to the wait, up to four timeouts
+in all. That keeps an overloaded cluster from failing over repeatedly. A real death does not lengthen the timeout.
+
+### Pauses and packet losses under 1 s
+
+None of 158 faults of about 985 ms on a primary's machine caused a failover: 89 in east and 69 in west. They were pauses, real packet
+loss in one or both directions, and a loss of 50%. The cluster had 15 machines and 3 shards, each with 300 payouts and 2,500 reads a
+second, which is half of the peak reads. The journal has the method and the builds, and two failovers before a fix.

@@ -36,3 +36,12 @@ Two shards ran on 4 cores of a machine with a load average of about 55. The bank
 | 6 rows between two large runs in a paused outbox, after both primaries were destroyed | 112,000 | 1.12 s from the first batch, in one run |
 
 No order can serve every small run within 2 s while small runs alone arrive faster than the bank takes them. A payout without a run is served in order with its employer's other such payouts.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Which payouts are next
+
+New payouts get half of each batch. They wait in memory, and take turns of 100: among employers, and then among each one's runs. A new run has the next turn. Beyond 50,000 payouts, the largest run
+is dropped from memory, and is read from the pending index, oldest first. After a failover, a background scan of that index finds the small runs. The code is in `outbox.FairQueue` and `outbox.BacklogPoller`.

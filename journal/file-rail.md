@@ -97,3 +97,20 @@ A file can reach the bank long after the failover of the primary that submitted 
 
 The WebAssembly build of moov-io/ach (e7de08ac) accepted a file of 1,003 entries in 40 batches. It wrote the same bytes back, except that it cut our 10-digit origin to 9. It rejected five of six corruptions, and missed a wrong file total.
 Our reader parsed that project's four samples of returns, a dishonor and notifications of change. No real bank has seen a file.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Its ACH mode
+
+With `cluster up --rail nacha`, the provider also runs an SFTP server, and the gateways use the adapter `nacha` with a cut-off every 2 s. The archive is the directory `archive` of the cluster.
+
+The provider collects each file, checks it with a parser of its own, and logs every entry as an arrival. It then writes an acknowledgement, and after `settlement_delay_ms` a report of the declined and settled entries.
+A file has no keys, so the provider takes each entry's key from the archive. Its HTTP API shows those arrivals, and `audit` and the history check compare the cluster with them.
+
+| Setting or call | Effect on files |
+|---|---|
+| `decline_probability`, `return_probability`, `change_notice_probability`, `POST /v1/returns` | The reports have rejections, returns and notifications of change. |
+| `lost_request_probability`, `lost_reply_probability` | The SFTP session ends before or after a rename. |
+| `outage_status`, `throttle_probability` | No file is collected or reported. |

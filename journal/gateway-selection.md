@@ -88,3 +88,38 @@ expands the old one to its limit before it collects it. One local shard at 8,000
 | And G1 (kept) | 440 | 100 s | Under 3 | 32 MiB, in a heap that stayed at 259 MiB |
 
 The sending gateway's median pause was 3.2 ms with the parallel collector, and 3.6 ms with G1.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Which gateway sends
+
+Every gateway pulls from every primary, and the primary gives its batches to the gateway that it ranks first. It prefers a site without nodes, and then the other
+region. Its own site comes last, because losing that site would leave the gateway's requests uncertain. Within a site, gateways are ranked by name.
+
+| If the first gateway | Then its batches |
+|---|---|
+| Has not pulled for 0.7 s, or reports that it is impaired | Go to the next gateway |
+| Reports that it is **saturated**: it has a backlog, and the bank could take more | Are shared with the next gateway, unless that one is in the primary's site |
+
+So more gateways in the third site raise the delivery rate. The code is in `outbox.Pullers` and `gateway.GatewayHealth`.
+
+### A slow or cut-off gateway
+
+Each gateway judges itself, and its pulls say whether it is **impaired**. A primary uses an impaired gateway only if no healthy one pulls. There is one
+exception: if the gateways of both other sites are impaired, they still rank before the one in the primary's site.
+
+| The gateway | It is impaired |
+|---|---|
+| Reaches no recorder within 150 ms | Until one answers |
+| Got 3 of a shard's last 8 handovers over 250 ms late | For that shard, while that holds |
+| Has had no answer from the bank for 1 s | Until one arrives. A gateway that cannot connect to the bank does not pull at all. |
+| Was stalled for 60% of the last 2 s, often gets late replies from most witnesses, or could not write 3 requests in succession | For 10 s, which doubles with each relapse up to 60 s. `status` reports `gateway_impaired` if the cause lasts 5 s or recurs. |
+
+If a pull gets no answer, the gateway reports it as abandoned, and asks that shard for no payouts until an answer arrives.
+
+Two kinds of payout show as `uncertain` until a cut ends:
+
+- Those that the gateway wrote before it noticed its cut from the bank. They need an operator if the cut outlasts the request's timeout of 120 s.
+- Those that a recorder granted and the gateway then abandoned, while the gateway can reach no primary to report that.

@@ -62,3 +62,26 @@ A node names a witness only while two others do not contradict it. Otherwise a f
 
 The comparison needs a position that both logs have. A log that ends before the nodes' bases is replaced unread, and one that begins after
 their ends continues no node, so no candidate copies it.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### History IDs
+
+Epochs and positions start again when a cluster is formatted, and a person types `cluster_id`. So each shard's first epoch
+also draws a random **history ID**, as does a restore. Nodes and witnesses store it, and send it with their messages.
+
+| Store from another history | Result |
+|---|---|
+| A node's or a witness's | The process counts as absent, and keeps its files. `status` names it and both IDs. |
+| Only the journal or only the state of a node | The node refuses to start, and names both IDs. |
+| A gateway's | The gateway works, and serves those receipts to nobody. |
+| A coordinator's | The ensemble has an ID of its own. The coordinator does not start its ZooKeeper member, and `status` names it. |
+
+- A restarted node answers no read until a primary or two witnesses have confirmed its history, and that it is no fork.
+- A new cluster's shard starts only when all its nodes answer and are empty. A replica that was not wiped therefore stops
+  the start, and `status` names it.
+- Data of release 0.3.0 has no ID until its first new epoch. A cluster that 0.4.0 formatted refuses such a directory. In an
+  upgraded cluster, nodes compare their first epoch start instead, so another cluster's node counts as absent too. So does a witness whose
+  records differ from the nodes' copies. After the upgrade, every witness directory of 0.3.0 counts as foreign, this cluster's old copy too.

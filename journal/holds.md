@@ -165,3 +165,65 @@ The list of the runs that are not fully paid has no index, because no one shard 
 
 A hold recorded only the credential that declared a file, so another one could upload the rows and then approve them. Recording every uploader needs a list in each file. Refusing other credentials needs one comparison,
 and `pay` always declares its own file, so the home shard refuses their uploads and seals. Any client may still submit an admitted row, which cannot change anything that the digest covers.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Holds
+
+A file that is dated or needs an approval joins its run's open **hold**, and each of its payouts has that hold's ID in its evidence. Pay dates and approvals has the rules that a user sees.
+
+| Step | What happens | Code |
+|---|---|---|
+| Store | The account's shard puts the payout into an index of held payouts, which the outbox never reads. | `state.rows.HoldRows` |
+| Decide | The home shard commits a release once the run is approved if it must be, is not cancelled, and two witnesses' replies show its time. | `FileHold`, `Holds` |
+| Ask | An account's primary asks the home shard about each of its holds: at its start, when a payout joins one, and when the home shard's stream of hints names one. The stream is only in memory, so it asks about all again after a failover of either side. | `HoldFollower`, `HoldServer` |
+| Release | Records of 1,000 keys move the payouts to the pending index, and raise a position in the run's row. No payout's row is rewritten. | `HoldReleaser` |
+| Check | A minute after the release, the home shard compares the shards' counts of the run's payouts with its files. | `ReleaseCheck` |
+
+A payout of `default` without a run bypasses the home shard. So each account's shard stores the keys of that employer's held rows, and whether it has a threshold. It reads both again after a data loss. The code is in `DefaultRules`.
+
+### Dates
+
+`--release-at` takes a time such as `2027-01-29T09:00-05:00`. Without an offset, it is in the employer's `--time-zone`, by default UTC. A local time that a change of the clocks skips or repeats is refused.
+
+`--pay-date` is the day on which the wages arrive. The run is released at the start of the banking day that precedes it by the setting `bank_lead_days`, in the employer's time zone.
+That setting is 0 by default, for a bank that pays at once, and 1 with the adapter `nacha`. A day on which the banks are closed is refused, unless the employer's `--closed-day` is `preceding` or `following`.
+`pay` then prints the day that it chose. The default `--banking-calendar` is `NYFD`, the Federal Reserve's. Any [holiday calendar of Strata](https://strata.opengamma.io/holiday_data/) works, such as
+`EUTA`, `GBLO` or `NoHolidays`. Its `NYFD` also closes the Friday before a Juneteenth that falls on a Saturday, when the Federal Reserve is open. Use `--release-at` for that day.
+
+- The time must be less than 31 days ahead. One that passed within the last 24 hours is due at once, and an older one is refused, except for a file that the cluster may have lost.
+- The date is part of each request, so **run the file again with the same option.** Only the adapter `nacha` passes the pay date to the bank.
+- A held file reserves its keys. A payout without a run that has a row's key and account gets `idempotency_conflict`, also after a cancellation. So under the employer `default`, the file's admission needs the shards of its accounts.
+- All rows of a held run have one date. To change it, cancel the run, and pay it under a new ID with `--corrects`.
+
+### Approvals
+
+`--approval-threshold USD=50000` is what an employer may pay in 24 hours without an approval. The total counts each file when it is admitted, also a dated one, and for up to 25 hours.
+A file that would exceed it is held, and does not count. If a restore loses a file, its payouts count, even if they were approved. A currency without a threshold has 0.
+
+The approver needs the role `approver` or `operator`, and must have supplied none of the held rows. So only the credential that declared a file can upload its rows and seal it.
+The review lists the rows of the admitted files, even if their client has not submitted them all,
+with the last four characters of each account number. The digest covers each row's key, account, amount, currency, bank numbers, date and `replaces`, but not its name, reference or metadata.
+**Any new row voids the approval.** Rows that are added after the release count like a new file.
+
+Only a run can be held. So an employer with a threshold must name a run in every payout, except in a reissue. `employer update default` needs every shard, because each one enforces that rule for `default`.
+
+### Changing a held run
+
+| To | Do this |
+|---|---|
+| Add rows | `pay --add-rows`, with the run's ID and date |
+| Change a row | Pay a row with a new key in the same run, and with the old key in `replaces`. This **amendment** cancels the old payout, even if its client is killed before it submits the new one. A run takes 1,000 amendments. |
+| Remove a row | `cancel KEY`. The review still lists the row, and the approval stays valid. |
+| Stop the run | `pay-run cancel ID` |
+
+A file that would be held is refused whole, with `precondition_failed`, if one of its rows has an earlier row's key with other values, or an invalid `replaces`. The hold and its approval then stay as they were.
+That includes an amendment whose key is used, or that arrives before the payout that it replaces. After the release, an amendment is refused like any replacement of a pending or paid payout.
+A payout that was cancelled while it was held cannot be reissued. Replace it in a run.
+
+### Repeated wages
+
+Between runs without a period, the duplicate window is measured from one release to the other. So two weekly runs can be loaded together, and Friday's file
+is refused on Friday although it was loaded on Monday. While a run is held, an equal wage without a date is a finding too.

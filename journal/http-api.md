@@ -136,3 +136,51 @@ The first version of both changes promised too much, as the [audit](promise-audi
   history is linearizable, and the promise now covers only answered requests. Comparing the age of the last action with
   the request's was rejected: across regions, it also refuses a resume that promptly follows an acknowledged pause.
   That was later solved, and the promise restored: [delayed-operator-requests.md](delayed-operator-requests.md).
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Exports
+
+| `GET` | Payouts | Filters |
+|---|---|---|
+| `/v1/gap-ledgers/{id}/export` | Of one ledger | `status`, `state` |
+| `/v1/incidents/{id}/export` | Of the ledgers with this `incident_id` | `status`, `state`, `key_or_account` |
+| `/v1/payout-export` | All | `shard`, `state`, `pay_run_id`, `owed=true`, `conflict=true` |
+
+Each streams one file, with `format=csv` (the default) or `format=jsonl`. The commands and the console download these.
+A ledger's filter reads an index when all its matches are unpaid, and otherwise every entry.
+While such a scan finds no match, a byte every 10 s keeps the connection open, for at least 40 minutes. So JSON Lines may begin with spaces.
+After the payouts come the totals, and a last line with the SHA-256 digest of all lines before it. In CSV those rows start
+with `#`, and text that a spreadsheet might read as a formula, a number or a date starts with an apostrophe. JSON Lines is exact.
+
+An export is not a snapshot: its totals are those of its rows, and its `Session-Token` covers only its start. It waits 45 s
+for a shard that fails over. After a longer failure the connection closes, and **a file without the digest line is incomplete**.
+
+### Limits
+
+| Limit | Value |
+|---|---|
+| Body | 16 MiB for a batch, lookup or bulk resolution, otherwise 64 KiB |
+| Items in a batch, lookup, bulk resolution or page | 10,000 |
+| JSON nesting | 8 levels |
+| Request line, headers | 12 KiB, 20 KiB |
+| Key, account ID, routing and account number, holder name | 255, 64, 64 and 255 characters, without control characters |
+| `reference`, `metadata` | 500 characters; 50 entries of 64 and 500 characters |
+| One payout | 8 KiB of UTF-8 in all. A replacement's two keys do not count. |
+| Connections of a router | One for each 128 KiB of its heap (16,384 with the default 2 GiB), and at most 50,000 or half its file descriptor limit. A further one replaces the oldest without a credential, or else is closed. |
+| A request's body | Must arrive within 60 s |
+| A connection that is idle, or has sent no valid credential | Closed after 60 s |
+| Large requests in progress | A quarter of the heap, counting 3 times the body and 1 KiB an item, or more for large payouts. Further ones get `overloaded`. Each must end within 60 s, except an export, which counts 16 MiB and must make progress in that time. |
+
+A request with a body under 5 KiB and at most 100 items of usual size does not count as large.
+
+### Metrics
+
+| Metric | Meaning |
+|---|---|
+| `payoutdb_http_requests_seconds` | Histogram by `operation` and `status`. A batch is 200 also if its items fail. |
+| `payoutdb_http_connections`, `payoutdb_http_connections_refused_total` | Open connections, and those closed at the limit |
+| `payoutdb_http_buffered_bytes` | The heap that large requests have reserved |
+| `payoutdb_http_credentials` | Valid credentials. It is 0 while the file is unreadable. |

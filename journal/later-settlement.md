@@ -76,3 +76,26 @@ About one seed in 700 later failed after a forced failover. The shard had read a
 The product keeps such a payout `submitted` until it is overdue, which is all that it can know, so the audit now requires that alarm.
 
 The scripted scenarios and the lifecycle's model found no fault in the product.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### A bank that settles later
+
+A payout that the bank has accepted is `submitted` until the bank reports it as paid, declined or returned. It is still owed, but cannot be cancelled or replaced, and is never sent again. A pay run's
+cancellation is too late for it. A gap ledger and a restore count it as having reached the bank.
+
+| The bank reports | The payout |
+|---|---|
+| Acceptance | Becomes `submitted`, unless it has a result |
+| Settlement or a decline, under the same receipt ID | Becomes `paid` or `declined`. Under another ID, it is a second arrival, and so a conflict. |
+| A return, before or after the settlement | Becomes `declined` |
+| A trace number or a settlement date | Shows `trace_number` and `settlement_date` |
+| A notification of change | Keeps its state, and shows the code in `change_notices`. Correct the worker's details before the next payroll. A corrected account number is masked, so take it from the bank's report. |
+| A dishonor of its return | Gets a conflict with `dishonor_code`, because the worker may have the money again. No replacement is sent until an operator settles that. |
+
+These events may be repeated, and may come in any order. The cluster reads them from an append-only log every `receipt_log_interval_ms`. At a bank with a changing list it also looks up the
+submitted payouts, at up to 10,000 a second for the whole cluster.
+
+A submitted payout raises no alarm until it is **overdue**, which is `settlement_timeout_ms` after its last change, six days by default. `status` then reports `settlement_overdue`, and an operator may resolve it like an uncertain one.

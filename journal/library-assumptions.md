@@ -40,7 +40,7 @@ every path on which a payout can be sent twice, lost or shown wrongly.
 | 10 | **The fix of 9 sent a payout twice if there were several shards.** An invalid receipt has no account, so only the shard of the empty account verified it. The test had one shard. | Every shard verifies it. | `ForcedFailoverTest`, with two shards |
 | 11 | **A wage could be paid twice** if a forced failover lost a cancelled payout altogether, its replacement was paid, and the payroll was run again. | The replacement's receipt raises a contradiction, which withholds the original's key. | `ForcedFailoverTest` |
 | 12 | **A wage could be paid twice** if a forced failover lost both cancellations of a chain A, B, C, and only C was paid. Nothing named A. | The account is withheld ([forced-failover.md](forced-failover.md)). | `ForcedFailoverTest` |
-| 13 | The bank's replies to submissions and lookups, and pages of 1,000 receipts, had no size limit. | [Stated limits](../docs/bank-provider.md#the-http-api). | `HttpBankProviderTest` |
+| 13 | The bank's replies to submissions and lookups, and pages of 1,000 receipts, had no size limit. | [Stated limits](../docs/adapters.md#the-http-api). | `HttpBankProviderTest` |
 | 14 | A long-delayed pause or resume of the outbox undid a later one. | [delayed-operator-requests.md](delayed-operator-requests.md) | `SendingTest` |
 
 Other messages fit, by calculation with payouts of 8,192 bytes: a handover 17 MB, a write reply 21 MB, a page of bodies

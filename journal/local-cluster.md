@@ -65,3 +65,89 @@ seconds, 13 unplanned promotions occurred, and the generator dropped requests.
 
 P1 to P4 held for 2,879,288 payouts, of which 2,460,180 were in the gaps, and none was left uncertain. The last shard paid
 again 31.5 s after the loss. That measures the machine: the same loss takes 6.5 s on [separate machines](separate-machines.md).
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Starting and stopping
+
+`cluster up` returns when every shard takes writes in east, with its witnesses readmitted and its followers attached. After a stop, that includes
+the wait for the bank's lag bound, but not for an incident that needs an operator. If
+a process fails to start, it prints the end of that process's log and stops the others. So does Ctrl-C.
+
+`cluster down` stops the routers, lets the gateways drain, and then stops the rest, paused processes included. `up` on
+the same directory resumes with its data and its earlier options, without faults, and switches primaries back to east.
+
+| Option of `up` | Default | Effect |
+|---|---|---|
+| `--shards N` | 2 | Fixed when the cluster is created. |
+| `--base-port P` | a free range in 12000–19999 | East's API is on `P`, and west's on `P+1`. The cluster uses 46 ports, 10 more for each shard and 6 for each further witness group. |
+| `--sign-off auto\|manual` | `auto` | Who signs off gap ledgers. |
+| `--provider-url U`, `--provider-token-file F` | the simulated provider | Uses a provider that is already running. A local cluster sets `assume_unused_bank`, so add `--setting assume_unused_bank=0` if another system has just used that provider. |
+| `--rail http\|nacha` | `http` | With `nacha`, the gateways pay through ACH files. It is fixed when the cluster is created. `demo` and `chaos` have it too. |
+| `--provider-setting NAME=VALUE` | | A setting of the simulated provider, such as `settlement_delay_ms=30000` for a bank that settles later. The gateways keep to `max_payouts_per_request` and `max_requests_per_second`. |
+| `--witness-layout three-sites\|one-region` | `three-sites` | `one-region` runs `witness-<group>-east-<0..2>`, and the group `<group>-spare` in west for a forced failover. Fixed at creation. |
+| `--shards-per-witness-group N` | 10 | Fixed at creation. |
+| `--router-loops N` | one for 5 shards | Event loops of each router. |
+| `--setting NAME=VALUE` | | Overrides a setting of the topology file, as in `failure_timeout_ms=2000`. |
+| `--no-latency` | | Removes the latency between sites. Faults still work. |
+| `--pin GLOB=CPUS` | | Runs the matching processes under `taskset`, as in `'node-*-0=4-7'`. |
+| `--jvm-options GLOB=OPTIONS` | | Adds JVM options to the matching processes. |
+
+On at most 4 processors, the JVMs run without the optimizing compiler. A starved primary can still be taken for dead
+there, which `--setting failure_timeout_ms=5000` prevents.
+
+40 shards are 222 processes, and their proxy holds about 17,500 file descriptors, two for each connection. Each further
+router loop adds at least 800. The hard limit (`ulimit -Hn`) must be above that.
+
+### Faults
+
+Each is an argument of `cluster fault --dir D`, and has taken effect when the command returns. `TARGET` is one or more
+process names, or `--site S`.
+
+| Fault | Effect |
+|---|---|
+| `kill TARGET [--silent]` | SIGKILL. Bytes that the proxy still holds from the process are dropped. With `--silent`, as after a power loss, no reset reaches the peers and their new connections hang. |
+| `destroy TARGET [--silent]` | Kills the process and deletes its data directory. |
+| `terminate TARGET` | SIGTERM, and waits for the exit. |
+| `pause TARGET`, `resume TARGET` | SIGSTOP and SIGCONT. |
+| `start TARGET` | Starts a stopped process, with whatever its disk holds. |
+| `partition A B [--one-way]` | Blocks the traffic between two sites or processes. No reset or FIN crosses, and new connections hang. Partitions add up. |
+| `slow-link A [B] [--delay-ms MS] [--loss-percent N]` | Slows what A sends to B, or to everyone. Each loss delays the connection by a retransmission timeout of at least 200 ms. |
+| `slow-disk TARGET --fsync-delay-ms MS` | Delays each fsync of a journal or of ZooKeeper, but not those of the key-value store. 0 or a restart ends it. |
+| `slow-process TARGET --cpu-percent N` | Lets the process run for N ms of every 100 ms. 100 or a restart ends it. |
+| `heal` | Ends every partition and slow link. Held bytes are delivered, as TCP would retransmit them. |
+| `stall-replication [--shard N] [--node NAME]` | Blocks both replication paths and the snapshots to the followers, and the confirmations of what they copy from a witness. So every later payout is in the next ledger. |
+| `limit-replication [--shard N] [--node NAME] [--delay-ms MS] [--bytes-per-second N]` | Slows that stream. It replaces an earlier stall or limit of the same followers. |
+| `resume-replication [--shard N] [--node NAME]` | Ends the stall or the limit. |
+
+A killed process loses nothing that it has written, fsynced or not, because the page cache survives. Lost writes are
+covered by the simulation.
+
+### Files
+
+| Path in the directory | Content |
+|---|---|
+| `cluster.json` | URLs, tokens, active `faults` and `processes`. It is replaced atomically, and only its owner can read it. |
+| `logs/<name>.log` | Each process's output, across restarts. |
+| `data/<name>/` | Each process's disk. |
+| `config/`, `secrets/` | The stored options, and the topology files, certificates and credentials made from them. |
+
+`cluster.json` has `api_urls` by site, `client_token`, `auditor_token`, `operator_token`, `backup_token`, `provider_url`,
+`provider_token` and `shard_count`. Each of `processes` has `name`, `kind`, `site`, `shard`, `pid` (null while stopped),
+`data_directory`, `log_file` and `monitoring_url`.
+
+### From Java
+
+```java
+try (LocalCluster cluster = LocalCluster.up(new ClusterOptions(directory).setShardCount(1))) {
+    cluster.stallReplication(ReplicationScope.ALL);
+    cluster.destroy(Death.SILENT, "node-0-0");
+    cluster.awaitReady();
+}
+```
+
+Such a cluster reserves its ports against parallel test runs, and is killed when the JVM exits, also by SIGKILL.
+`LocalCluster.attach(directory)` controls a cluster that another process has started. The `*IT` classes are tests of this
+kind. `mvn verify` runs them, and `-DskipITs` skips them.

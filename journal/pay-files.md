@@ -128,3 +128,51 @@ Payouts without a declared file cost this much of the primary's event loop, in t
 
 So on that machine a home shard could admit about 20,000 to 38,000 rows a second in large requests, and only about 11,000 in runs of five rows. Each request is one message, because routers do not
 batch admissions as they do writes. That is the next thing to try. The rebuild imports cancelled runs one after another, with a round trip to every shard for each, which thousands of them would make slow.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Payroll files
+
+A key stops the same request from being paid twice. It cannot stop the same wage under another key. So every payout of a pay run must be in
+a file that the employer's **home shard** has admitted. That is the shard that the employer's name hashes to, so each shard is the home of many.
+Pay runs has the rules that a user sees, and the code is in `node.payfiles`.
+
+| Step | What happens | Code |
+|---|---|---|
+| Upload | The router reduces each row to a **wage claim**: key, account, split, amount, currency, `replaces`, and hashes of the destination and of the key's spelling. The home shard stores them in pages of 250. | `DeclaredFiles` |
+| Comparison | Page by page, the primary looks up each row's key and destination, and adds the row's claim to both. The claim counts only while this comparison runs, or if it admits the file. | `FileSeal`, `RowCheck`, `CollisionRules` |
+| Seal | One record admits or refuses the whole file. A confirmation is a digest of the rows, and of every claim that they collide with. | `SealTally` |
+| Admission | Before it writes a payout of a run, the router has the home shard match it with an admitted claim. A request's unknown rows form an **implicit file** for each run, which is sealed at once. | `router.PayoutAdmission`, `RunAdmitter` |
+
+The primary makes every decision, against the rows as its log will leave them. Its records carry whole rows, so the other nodes apply them without a read.
+It handles 1,000 rows in each turn of its event loop, and takes the files in turn, while other threads read ahead. So a file of any size needs constant memory, and delays small ones little.
+A router loop awaits the admission of about 4,000 rows of large requests, and as many of small ones, from each home shard. Further requests wait in the router (`router.AdmissionWindows`).
+
+**Known rows.** An admitted row may have no payout, because its client was killed or its shard lost it. So a row is known only within its own run, and a declared rerun is still compared with the files
+that were admitted after it.
+
+**Concurrent files.** Of two files with a common wage, one sees the other's claim. The younger then waits for the older's seal, and starts again.
+So do two declared files of one run. A failover ends the running comparisons, and their clients' next requests start them again.
+
+**Lookups.** A destination's row has its first 12 claims, so an ordinary row costs two reads, and a third, for its account, once any run was cancelled. The further claims of a shared destination are in five
+lists, one for each way to collide. A list keeps one claim for each of the newest 64 runs. Claims expire after 35 days, and files that were not admitted after 24 hours.
+The claims by key, and the pages of the files that added to a run, are permanent.
+
+**Other shards.** The home shard asks an account's shard only about a row that replaces a payout, or that has a finding. A key that already has a payout is no finding.
+So a file of `default` that has neither and is not held is admitted while other shards are down. A held one needs the shards of its reserved keys, and another employer's declared file those of its payment claims.
+The sending of stored payouts never needs the home shard, and neither does a payout of `default` without a run.
+
+### The rebuild
+
+After a restore or a forced failover, the home shard may have lost files whose payouts exist. After an upgrade it has none. It then admits no new row, with the blocker
+`file_rebuild_pending`, until it has read from every shard:
+
+- the payouts of runs from the last 35 days, and other payouts from the last `duplicate_window_ms`;
+- the cancelled runs, with their closures and all their payouts;
+- the IDs of older runs.
+
+A shard answers only once it has recovered its own payouts from the bank's log. It first commits a fence against the admissions of earlier epochs, so that no delayed write
+follows the scan. The rest of a rebuilt claim's file may be lost, so within the window that claim collides at any amount. A payout without a body is indexed by its account.
+The code is in `HomeRebuild`, `WageImport` and `WageServer`.

@@ -54,3 +54,42 @@ returns to the oldest payout that is owed.
 That was not enough: 2 of 20,000 seeds never showed a payout at all. The reader had skipped its creation because a later change superseded
 it, and the failover lost that change, although the cursor itself was still valid. So every cursor from before a forced failover goes back, and
 only a change of an owed payout supersedes entries.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Pay runs and later changes
+
+| Feature | Mechanism | Code |
+|---|---|---|
+| Cancellation | It is a log record. Whichever comes first in the log, the cancellation or the batch, takes effect. | `admin`, `state` |
+| Pay run | Each shard keeps one row with the run's totals, and a router adds them up. Cancelling the run sets a flag in that row, which every new batch and payout checks. | `state.payrun.PayRunTable` |
+| Manifest | For the SDK's `registerKeys`, one shard commits a digest of a run's keys. Each key is then stored on the shard that it hashes to. | `state.payrun.ManifestTable` |
+| Change feed | Each shard indexes its payouts by the positions of their changes. The index is in the state, so trimming expires no cursor. | `state.store.ChangeIndex` |
+
+### Pay runs
+
+`pay --pay-run ID` sets `pay_run_id`, and so can any request to the API. A key's first submission decides its run, and records the
+credential's name as `submitted_by`. A replay with another run is accepted, and changes nothing.
+
+| Command | `/v1/pay-runs/{id}` | Result |
+|---|---|---|
+| `pay-run find [TEXT]` | `GET /v1/pay-runs` | The runs whose ID contains the text, or all runs |
+| `pay-run list [--since T] [--before T]` | `GET /v1/pay-runs?pay_time_since=` | The runs by pay time, by default from the start of today in UTC. Runs from more than 35 days before an upgrade to 0.7.0 or a rebuild may have none. |
+| `pay-run show ID` | `GET` | Counts and amounts by state, and what is still owed. The command exits with 4 unless the run is fully paid. |
+| `pay-run list\|export ID [--owed \| --state S]` | `GET /payouts` | The run's payouts |
+| `pay-run cancel ID` | `POST /cancel` | Stops the run |
+
+Runs take turns at the bank, and a new one goes first. So a run of up to 100 rows on each shard overtakes a backlog within about a second, unless newer runs alone exceed the bank's rate.
+
+A payout is **owed** while it is pending or uncertain. One that the bank declined or returned, or that an operator resolved as
+cancelled, stays owed until it is replaced or written off, also beside a conflicting receipt. A run is **settled** when nothing is pending or uncertain. It is **fully
+paid** when every row of its files is paid, itself or through a replacement in the run. That covers only the rows that the files had, so the run also says
+whether they had a control total: `control_total` is `verified` or `none`.
+
+A sum needs every shard. Otherwise the reply is a 503 that names the missing ones, or with `allow_partial=true` a partial sum that is never fully paid.
+
+A payout from release 0.3.0 is in no run, and neither is one that a restore or a forced failover rebuilt from the bank's receipt. It joins
+a run when it is submitted again with that run, or when the run is cancelled and has derived its key. So pay the run's file again before you rely on its totals. Until then, a run that may be affected has `may_omit_payouts`, and is not fully paid.
+Without origin tags, a receipt does not name its run. So every run, also a later one, has the flag until all rebuilt payouts, except reissues, are submitted again. Its `fully_paid` then covers only the files that it knows.

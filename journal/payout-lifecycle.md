@@ -100,3 +100,15 @@ Two faults have no trace, and stay open. A row that 0.4.0 called too late and th
 
 Two older reproductions now stop at the check of payroll files, so copies of them were adapted with the same assertions. The one that reissues a cancelled run pays its correction with `--corrects`. The one with
 partial returns has three equal wages to one destination, and allows them.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### A payout's lifecycle
+
+A payout's state has five independent parts: its send status, the bank's result, the operators' decisions, its conflicting receipts, and its position in
+its chain of replacements. `state`, `wage_status` and the cancellation group are derived from them. One pure function maps a state and an event to the next state, and
+applying a record only turns it into events. The code is in `core.lifecycle.PayoutLifecycle` and `state.transitions`.
+
+The primary checks a request against the applied state. So a replacement waits for any write-off or cancellation of its chain that is ahead of it in the log.

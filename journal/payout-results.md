@@ -38,3 +38,36 @@ A model's audit of a restore under load found 107 workers paid twice. A payout h
 rebuilt only the replacement, the re-run submitted the original again, and an operator truthfully resolved it as never received and
 reissued it. Only a replacement's insertion wrote the link, so a resubmitted original now looks for its rebuilt replacement. If a middle
 payout of the chain is lost, no link can be known, so the primary refuses to replace any payout of that account that may precede it.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Replacing a failed payout
+
+A declined payout has the bank's `decline_code`. A returned one has the state `declined`, and a `return` object with the code. Each
+cancelled, declined or returned payout permits one replacement. A return of another amount is a conflict instead.
+
+| Situation | Command |
+|---|---|
+| The request was right, as when the bank never received it | `reissue KEY...`, or `reissue --pay-run ID` or `--all` for all that an operator resolved as cancelled |
+| The destination was wrong | `pay`, with a new key and the old key in the column `replaces`. `reissue` is refused if the bank's code says that the account is closed, frozen or invalid, as `R02`, `R03`, `R04` and `AC04` do. |
+| The worker was paid in another way | `write-off KEY...`. The payout can then no longer be replaced, and an unsent replacement is stopped. |
+
+`reissue` pays the stored request again, under a key that is derived from the old one. So it is safe to repeat. With `--dry-run`, the cluster checks each payout, and the command lists the refused ones. `cancel`, `reissue` and
+`write-off` also take `--file F` with an export or a payroll file that has `idempotency_key`, `--dry-run`, and `--report F` for the result of each key. An export without its closing rows may be cut off, and
+needs `--allow-partial-export`. `cancel` and `write-off` attempt every key of a file before they retry any, so their report lists the retried keys last.
+
+A repeated `reissue` sends nothing. If the payout's last replacement has failed and is owed, or was cancelled on request while the wage is neither paid nor written off, it names that replacement and exits with 4.
+To pay the wage, reissue the named key.
+
+With `remote_bodies_enabled=false`, a region's loss can leave a reissue `unresolved`. Repeat the reissue. If that gets `idempotency_conflict`,
+because the original was rebuilt from the bank's receipt, `cancel` the unresolved payout and `reissue` that one.
+
+Release 0.3.0 repaid wages without a link. So one of its payouts is not reissued if the account had a later one in that release. Check it, and write it off or pay it with `replaces`. The same holds for a payout of 0.4.0 with a conflicting receipt, or whose return was recorded after the upgrade.
+
+A replacement is refused if the bank may have paid the original, or any payout that it replaces. An operator's record of a decline
+is not enough: resolve that payout again as `cancelled`, with the bank's confirmation that it will never pay it.
+
+A restore or a forced failover can rebuild a replacement without the payout that it replaces. That payout is linked when it is submitted
+again. Until then, the account's earlier payouts cannot be replaced, because any of them may be the same wage.

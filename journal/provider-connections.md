@@ -47,3 +47,35 @@ A provider that ignores the header costs one wait of 250 ms, and is not asked ag
 without one, until five waits in succession have timed out.
 
 What remains uncertain: requests in flight, and those begun within 250 ms after a connection's last reply.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The HTTP API
+
+Every call takes `Authorization: Bearer <token>`. A reply is JSON in UTF-8, UTF-16 or UTF-32, and may be compressed with gzip or deflate. A reply should have `Content-Length` or be chunked, so that a malformed last entry is not taken for a cut reply. A receipt is the submitted payout plus `receipt_id`, `result` (`paid`
+or `declined`), `received_at` and, for a decline, an optional `code`. A return is a later entry of the log with its own
+`receipt_id`, the `result` `returned`, the `returned_receipt_id` and a `code` such as `R02`. It should echo the payout, with the amount that came back.
+A return with no other field counts as whole. Without a key, every shard must search all its payouts for it, and it raises `unexplained_receipts` until one has found its payout.
+
+### Replies and connections
+
+The adapter reads `/v1/limits` before its first probe, after a failed one, and every 5 minutes. A probe times out after 3 s and a read after 7 s. Both timeouts grow to 60 s while the bank is slow.
+
+A 413 halves the request size. It leaves written payouts `uncertain` unless `not_processed_statuses` has it, so set
+`max_payouts_per_request` for a bank that states no limit. If `not_processed_statuses` has it, the size doubles again every 10 minutes. Otherwise it stays until the gateway restarts. Interim replies such as 102 are skipped. A connection is closed after a reply
+that is malformed, was not asked for, or names other keys.
+
+| Reply | Size limit | Past it |
+|---|---|---|
+| To a submission | 64 KiB, and for each payout 2 KiB plus six times its stored size | The payouts are `uncertain` until a lookup finds their receipts. They are not sent again. |
+| To a lookup | 12 MiB | It is repeated in parts of 100 keys. If those are too large as well, it fails and proves nothing. |
+| A page of the log | 12 MiB | It is read again with 1,000 receipts, and then 100. If that is too large as well, the read fails. |
+
+On a connection that has carried no reply in the last 250 ms, a submission has `Expect: 100-continue`, and its body waits
+for status 100. A dead connection or a refusal of the headers then leaves nothing `uncertain`. The adapter stops sending
+that header to a provider that answers 417, or ignores it twice. The first such request is sent again after its deadline.
+
+The cluster stores a cursor of the log, and reads on from it every `receipt_log_interval_ms`, and after a restore. If the bank answers an old cursor
+with 400, 410 or 422, the log is read again from its start. Another adapter reports that with `ReadResult.Failed.CURSOR_REJECTED`.

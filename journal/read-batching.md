@@ -116,3 +116,16 @@ to one core. Its generator was 42 ms late in the phase without lag. `router-over
 
 The router takes 45 µs or more against a floor of 29, with a flat profile. The rest of a shard's cost follows its commit rate. Four busy shards at the default
 load took these cores each, without JIT compilation: 1.38 with a group commit of 3 ms, 1.19 to 1.25 with 10 ms, and 1.03 with 16 ms.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Batching
+
+A router batches once it gets 2,000 requests a second in all, and 750 for each event loop. Every 32 looked-up keys count as one more request. That saves CPU time, and adds a few milliseconds. Each loop wakes once a
+millisecond, and its writes and the reads of all loops leave for a shard every 3 ms. `router_batch_interval_ms` scales these
+intervals, and 0 turns them off.
+
+Clients that wait for each reply before their next request would lose throughput to that delay. So every 2 s, a busy router switches batching
+off or on for 50 ms, and compares the request rates. It batches only while that keeps at least 80% of the unbatched rate.

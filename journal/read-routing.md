@@ -293,3 +293,50 @@ request, and the generator no operation, so the generator loses a callback.
   limit stopped all proofs. It now counts probes since the last confirmation.
 - A follower that was catching up gave reads 0.5 ms between much longer apply slices. Reads now get as long as the other
   work just took, up to 20 ms. The runs before and after were too noisy to show the gain.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### How a read is routed
+
+A read goes to the first of these that can answer it:
+
+1. **The router's cache**, if it has an answer from the last second that is provably fresh enough for this read.
+2. **A follower.** All routers of a site prefer the same nearby follower, until it is 6 ms slower than another. The follower answers if its
+   state is fresh enough, or if the row has not changed since its position.
+   It waits up to 250 ms for missing records, or 1.5 s for a proof that the row is unchanged.
+   If it does not acknowledge the request within 20 ms plus two round trips, the router also sends the read to another node, and
+   avoids the slow one.
+3. **The primary.** During a failover, the router holds the read for the next one, as long as it holds a write.
+   Each event loop holds up to 10,000. In the new primary's first 5 s, a read that it refuses is tried again.
+4. **A refusal**, with a `Retry-After` of 1 to 3 s.
+
+`Served-By` names the node that gave the answer, also when the router reused it.
+
+**Freshness is proven, not estimated.** A follower notes the time on its own monotonic clock, and asks the primary for
+its commit position. The primary answers after two witnesses have confirmed its epoch, and only if the follower has the same history. Once the follower has applied
+that position, it holds everything committed before the noted time. It normally asks 5 times a second. It asks once a second when idle,
+and up to 50 times a second while reads wait. Clock rates may differ by 0.1%; clock values do not matter.
+A forward jump of the wall clock ages every proof too, because a hypervisor may stop the monotonic clock while it pauses a machine.
+
+**A lagging follower serves unchanged rows.** The primary's answer lists the hashes of the keys and accounts that changed
+after the follower's position. That is the **change stream**. All other rows are current, for any token and any budget. A failover interrupts the stream until
+the follower has applied the new epoch's start. It also stops when the follower holds a million hashes, which is about 500,000 payouts of lag.
+
+### Overload
+
+Three controls keep reads from delaying payouts. Each refuses with `overloaded`.
+
+| Control | Protects | Rule |
+|---|---|---|
+| The router's queue | The router's writes | A loop starts 32 single reads at a time, and serves writes in between. A read that has not started after 1 s is refused. |
+| The node's queue | Commits and replication | Reads run in short slices, and get at most half of a primary's time. The node refuses new ones while its queue is 250 ms long, or 40 ms in a lasting overload. The router then tries another node. |
+| The router's throttle | The primary, from the cost of refusing | A router sends a primary at most 1.25 times the reads that the primary has lately accepted. The refusal is sent 200 to 500 ms late, to slow clients that retry at once. |
+
+### Settings and metrics
+
+Settings lists the timeout, the primary's read budget, and the switches of the cache and of the change stream.
+
+Routers count `payoutdb_router_reads_answered_total` by `source`, `payoutdb_router_reads_refused_total` by `code`, and
+`payoutdb_router_reads_hedged_total`. Nodes count `payoutdb_node_reads_total` by `result`.

@@ -57,3 +57,49 @@ in evidence-only mode, and one rule for all records is simpler. So every new rec
 
 A forced failover rebuilds a payout from the echo, so a client's retry with metadata has another request hash. We first accepted any retry
 with the same payment hash. Seeds 109 and 179 then acknowledged a request with a changed reference. The references must now agree too.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### A failing bank
+
+Each lost request leaves payouts uncertain, so the cluster sends less while the bank fails. Bank provider has the thresholds.
+
+| Mechanism | Purpose | Code |
+|---|---|---|
+| Proof of identity | Lets a gateway use only a server that returns a known receipt | `gateway.BankProof` |
+| Outage guard | Holds the payouts that were pending during an outage or a pause, until the bank's log is read | `outbox.OutageGuard` |
+| Circuit breaker | Limits a gateway's unanswered payouts, and tests a failing bank with one payout at a time | `gateway.CircuitBreaker` |
+| Batch size limit | Shrinks a shard's batches, so that the next gateway does not repeat the loss | `outbox.BatchSizeLimit` |
+| Refusal check | Commits a refusal, and looks up its keys before they are sent again | `outbox.RefusalVerifier` |
+
+### When the bank fails
+
+Each gateway reports a condition for the subject `bank` in `status`, with the bank's last error where there is one.
+
+| The bank | The gateway | Condition |
+|---|---|---|
+| Is unreachable, refuses the token, or fails the probe | Sends nothing, so payouts stay `pending`. It reconnects within 10 s, and repeats a failed probe within 30 s. | `bank_unavailable` |
+| Loses requests, or answers with errors | Opens its circuit breaker after 3 failures in succession, or 8 of the last 32. It then sends one payout after a delay that grows from 0.5 to 30 s. After each answer, it may send 8 times as many. | `bank_circuit_open` |
+| Is slow | Waits 120 s for an answer. Meanwhile the payouts show as `uncertain`. | `bank_slow` |
+| Throttles | Sends no request before `Retry-After`, in seconds or as a date, up to 24 h. Without that header it lowers its rate. A 429 to a read of the log delays only those reads. | `bank_throttling` |
+
+An outage can leave the payouts in flight `uncertain`. A gateway starts with a limit of 5,000 payouts in flight, and raises it to at most
+`max_in_flight_payouts` while the bank answers. A shard whose requests fail also limits itself to single payouts, so the next gateway does not repeat the loss. If the bank accepts requests and never answers, each gateway can reach its limit.
+That limit and `Retry-After` continue to apply after a change of the token, or to another URL of the same bank.
+
+An idle cluster reads the bank's log 360 times an hour (`receipt_log_interval_ms`), and each gateway sends 12 probes an hour, of two requests each.
+
+### Matching receipts
+
+A receipt matches its payout if both have the same key, account, amount, currency, routing number, account number and `replaces`. Bank
+numbers may differ in case, spaces, hyphens, dots and slashes. The name, `reference`, `metadata` and unknown fields are ignored, also if they have
+invalid UTF-8 or invalid escapes. The currency may be in lower case. An unresolved entry of release 0.3.0 has no bank numbers to compare. After a restore, its origin tag identifies its receipt.
+
+Asterisks may hide a part of a bank number, as in `****6789`. The visible characters must then match. A payout that is rebuilt from such a receipt has no whole destination, so it cannot be reissued:
+pay a replacement with the bank numbers instead.
+
+An entry with an unreadable identifier, amount or `result` is invalid, and so is one with broken JSON structure, such as an unescaped quote in a name. It becomes a conflict of its payout, or
+an unexplained receipt, and the other entries are read as usual. After a restore or a forced failover, an entry whose currency, amount or `replaces` no
+payout can have is invalid too.

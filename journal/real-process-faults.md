@@ -112,3 +112,80 @@ the newest observation of each payout and account, outside the limit. A full his
 P1 to P4 held for 168,027 payouts. At its end 710 entries were unresolved, all after a destroyed site, and 1,480 payouts uncertain, all after a
 fault of a gateway or the provider. Four of those entries followed `destroy_site_and_resubmit`. That site died 2 ms into the injection, which
 resubmits only its own payouts, so they were probably older.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Fault tests
+
+The promises are tested in these ways. **A result in this table is from release 0.3.0 or earlier,** unless its row
+says otherwise.
+
+| Test | Command | Extent |
+|---|---|---|
+| Simulation of the production code | `tools/simulate --count 100000` | Release 0.4.0, at commit 61a01b3: **3 failures** in about 99,000 new seeds, all fixed since. None paid twice or lost a payout. CI runs seeds 0 to 4,999. |
+| Removing one safety rule at a time | `tools/check-mutations` | Release 0.4.0, at commit ed8693b: 150 of 152 removals were caught. One run did not finish, and one test has since been repaired. |
+| A model's audit of the documented promises, also with power loss | Not in the repository | 0.3.0: no violation in 2.96 million keys and 145 promotions. Development builds of 0.4.0: none of 530,661 wages was paid twice on one machine, and none of 175,283 on 14 machines with power losses. The journal has its findings. |
+| Real processes under load | `bin/payoutdb chaos --seed 201 --failovers 80` | The table below |
+| Separate machines, with power loss | `bin/payoutdb bench load --url` | 529,000 payouts and 41 ledgers on 3 shards; 85 million and 218 on 40 shards |
+
+The audits and code reviews were done by AI models that had not written the code in question. No person or outside firm has audited payoutdb.
+
+### Real processes
+
+**These runs are of release 0.3.0 or earlier.** The seeds 201 to 204 had 653,090 acknowledged payouts and 2.3 million checked answers. None showed a missing payout,
+a second arrival, a read outside its token or budget, or a send by a fenced primary. The
+journal has each run's options and commit, and 371 failovers of earlier commits.
+
+| Fault | Injected | Failovers | Switchovers and restarts | Gap entries | Unresolved | Uncertain |
+|---|---|---|---|---|---|---|
+| `kill_primary` | 11 | 18 | 0 | 18,512 | 0 | 0 |
+| `destroy_primary` | 13 | 20 | 0 | 18,450 | 0 | 0 |
+| `restart_primary` | 5 | 8 | 0 | 8,576 | 0 | 0 |
+| `pause_primary` | 7 | 9 | 0 | 9,000 | 0 | 0 |
+| `resume_primary_during_failover` | 6 | 7 | 0 | 5,465 | 0 | 0 |
+| `isolate_primary` | 4 | 7 | 0 | 5,335 | 0 | 0 |
+| `isolate_primary_one_way` | 6 | 9 | 0 | 7,060 | 0 | 0 |
+| `kill_primary_and_standby` | 3 | 3 | 0 | 954 | 0 | 0 |
+| `chained_failover` | 9 | 23 | 0 | 8,775 | 0 | 0 |
+| `operator_failover` | 2 | 3 | 0 | 3,150 | 0 | 0 |
+| `switchover` | 4 | 0 | 6 | 0 | 0 | 0 |
+| `lose_witness_and_primary` | 7 | 11 | 0 | 9,693 | 0 | 0 |
+| `lose_coordinator_and_primary` | 3 | 5 | 0 | 5,586 | 0 | 0 |
+| `terminate_gateway_and_kill_primary` | 3 | 4 | 0 | 3,575 | 0 | 0 |
+| `isolate_site` | 6 | 10 | 0 | 8,009 | 0 | 0 |
+| `old_disk_and_kill_primary` | 5 | 16 | 0 | 13,732 | 0 | 0 |
+| `long_outage` | 2 | 3 | 0 | 49 | 0 | 0 |
+| `overlapping_faults` | 15 | 24 | 0 | 9,262 | 0 | 18 |
+| `destroy_site_and_resubmit` | 4 | 13 | 0 | 11,976 | 0 | 0 |
+| `lose_gateway_and_primary` | 4 | 5 | 0 | 9,775 | 0 | 2 |
+| `pause_gateway_and_kill_primary` | 3 | 5 | 0 | 5,500 | 0 | 0 |
+| `provider_faults_and_kill_primary` | 6 | 11 | 0 | 6,897 | 0 | 2,318 |
+| `pause_site` | 2 | 4 | 0 | 570 | 0 | 0 |
+| `kill_site` | 2 | 3 | 0 | 2,821 | 0 | 0 |
+| `destroy_site` | 6 | 8 | 0 | 11,303 | 3,391 | 0 |
+| `destroy_site_without_gateways` | 3 | 6 | 0 | 1,272 | 132 | 0 |
+| `kill_all_sites` | 3 | 0 | 6 | 0 | 0 | 1,295 |
+| `short_pause` | 6 | 0 | 0 | 0 | 0 | 0 |
+| `partition_regions` | 4 | 0 | 0 | 0 | 0 | 0 |
+| `stall_replication` | 2 | 0 | 0 | 0 | 0 | 0 |
+| `lose_follower` | 4 | 0 | 0 | 0 | 0 | 0 |
+| `kill_router` | 4 | 0 | 0 | 0 | 0 | 0 |
+| **total** | 164 | 235 | 12 | 185,297 | 3,523 | 3,633 |
+
+The last two columns are counted at the end of a run. None of those payouts has a receipt. The witnesses of that release worked as in
+evidence-only mode, which is why a destroyed site left payouts unresolved.
+
+### Known weaknesses
+
+Guarantees lists the remaining ways to pay twice. These cost time, or an operator's work:
+
+- **A gateway that is short of CPU** takes longer from a grant to its write, so its crash costs more.
+- **A provider's crash** leaves the requests in flight `uncertain`: about 70 payouts a crash at 800/s. After a silent loss,
+  so are those begun in the next 250 ms, or more if the provider ignores `Expect: 100-continue`.
+- **A starved primary can be failed over,** if it sends nothing for the failure timeout. That costs time, and no payout. Where processors
+  are shared, raise `failure_timeout_ms`.
+- **A silent death within 30 s of a false failover** is detected after two or more failure timeouts.
+- **A witness can be full** when half of `witness_capacity_bytes` is live, because its journal is compacted only beyond twice the
+  live bytes.

@@ -40,3 +40,25 @@ Two related limits were examined by reasoning, and stay:
 |---|---|
 | A bank that only the lost log used is never read | Nothing that survives has its address or credential. |
 | A retired bank that does not answer stops payments after a power cut | Skipping it would pay twice if the lost history used it. `status` names it, and the remedy. |
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Receipts that appear late
+
+A bank may show a receipt some time after it got the request. The **lag bound** is the longest such time. It is what the bank states in the header
+`Max-Receipt-Lag-Ms`, and otherwise `receipt_lag_bound_ms`, 5 minutes by default. A bank that lags by more can be paid twice, and raises `receipts_missing`.
+Within the bound, a receipt may appear in the log before others that are already visible. So the cluster reads the recent part of the log again once in each lag bound,
+and fetches each receipt about three times. A return that appears in this way is found about two lag bounds after it arrived.
+
+While the log grows quickly, a gateway reads up to 8 pages at once. It begins them at recent receipts, with `after` or an adapter's `readReceiptLogAfter`. Without that, a bank with pages of 10,000 receipts and 200 ms a request is read at under 50,000 receipts a second.
+If the reading falls behind, it catches up after the peak. That delays returns and the payouts that an outage holds, but no others.
+
+| After | A shard sends only once it has read the log this long after |
+|---|---|
+| A restore or a forced failover | The fence confirmation |
+| A restart of two witnesses with the primary, as in a power cut or an upgrade | Its promotion |
+
+Meanwhile `status` reports `receipt_log_unread` with the remaining time. New payouts, cancellations and "not found" answers are refused, and `pay` waits. A failover starts the wait again. An ordinary failover has no such wait.
+A new cluster, or a change of bank, waits too, but accepts payouts meanwhile.

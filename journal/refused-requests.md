@@ -72,3 +72,29 @@ One 429 delayed its payouts by 301 s, and each failover began that wait again.
 A restarted node, or one that lacked the record, waits in full. A first version scanned the open batches at most once a second, after a record. An idle follower then never saw the refusal, and the test failed.
 
 Lowering `receipt_lag_bound_ms` was the only way to shorten the wait, and it also shortened the wait after a restore. `refusal_lag_bound_ms` is therefore separate, and is a value in force.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Refused requests
+
+A bank or its proxy may answer 429 although it has processed the request. So written payouts are sent again only after their refusal is verified:
+
+1. The gateway reports the refusal, and each shard with payouts in that request commits it. It therefore survives a failover and the gateway's loss.
+2. After `refusal_lookup_delay_ms`, the primary looks the keys up through any gateway. As a control, it adds the newest keys that the bank has accepted.
+3. The payouts return to the outbox if only the control keys have receipts, in a lookup that began at least the lag bound after the bank next accepted a request, or after they became `uncertain`.
+
+**Each refusal therefore delays its payouts by the lag bound,** 5 minutes by default. If the bank's contract states a shorter time for refused requests, set `refusal_lag_bound_ms`.
+A new primary continues the wait from when it received the refusal, and a restarted one starts it again. Other payouts go on. To avoid throttling,
+set `max_requests_per_second` for a bank that states no limit. A shard sends only one payout a second while the bank has refused `max_in_flight_payouts` of its payouts and accepted none since.
+
+During the wait the payouts stay `pending`, but cannot be cancelled one by one. `status` notes `refusal_unverified` with the remaining time. If the bank accepts no request within `min_bank_outage_ms` of the refusal,
+it may be down. The payouts then show as `uncertain`, without an alarm, so that nobody delivers them by other means just before the resend. They also do so while a lookup is late.
+They need an operator only if lookups omit a control key for about ten minutes.
+
+If a lookup finds a receipt for a refused payout, the refusal was false, unless the receipt can be a manual delivery: it lacks the cluster's origin tag, or at a bank without tags, an outage or a pause has followed the refusal.
+After a false refusal, `status` reports `bank_processed_refused_request`, and every shard leaves refused payouts `uncertain` from then on. After three refusals in succession, it sends one payout a second until the bank accepts one.
+No restart undoes that. Once the cause is corrected, set `refusal_trust_version` in the topology files to the number that `status` gives.
+
+A restore can lose that finding. So after a restore, refused payouts stay `pending` with the condition `refusals_unconfirmed`, until you run `payoutdb configuration confirm refusals=trusted --all`.

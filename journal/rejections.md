@@ -25,3 +25,18 @@ took over 30 s together, and it was paid within 35 s. That is the design: recove
 
 My first replacement read the rows without a router, which ended the fault 1.1 s earlier, and passed. A model reviewed it, and rejected it as a change of the timing that hid the slower recovery.
 The test now keeps its reads, bounds each backoff by a quarter of the elapsed time, and requires every receipt within 2 s of the last stated attempt, as that review proposed.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Rejected payouts
+
+A 401 and the statuses of `not_processed_statuses` are verified like a 429. A 400, 403, 422 or 451 among them may be caused by one payout, or by a lack of funds. The cluster does not guess which.
+Each payout of the request stays `pending`, and shows the bank's error and a count in `rejection`. `status` reports `rejected_payouts`, and `payoutdb rejected list` lists them. Other payouts are sent as usual.
+
+The payouts of a rejected request are sent again apart from all others: each shard's by themselves, then at most 32 in a request, then singly. So the valid payouts of a request with one bad payout wait for one lag bound,
+and up to 31 of them for two. A request of several shards adds one bound on the bad payout's shard.
+
+A payout that is rejected by itself waits after each verification, for a quarter of the time since its first rejection. The wait starts at a second, at most doubles each time, and never exceeds an hour. During that wait it shows `next_attempt_at`, and can be cancelled.
+A resume of the outbox ends all these waits, after one lag bound. After 1,000 rejections in succession, the cluster sends rejected payouts in only 4 requests a second, until the bank accepts a request.

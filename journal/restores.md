@@ -71,3 +71,31 @@ and of its fsync on the cluster's disk were not isolated.
 **Failure: no shard's stream could last over 60 s.** The lower rate exposed it. The router closed the connection when the buffer reservation timed out, because no page renewed it.
 The command then did not retry, because it caught `IOException`, and the SDK throws an unchecked exception. After the fix (67ba0b0), a backup of 80 s at `--max-rate 1`
 finished, and so did one whose follower was killed. Both were run by hand, and no automated test covers them.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Power cuts and restores
+
+When all witnesses have restarted, their disks look the same after a power cut as after a restore from old copies. Only the bank
+knows whether more was sent. So a seal with fewer than two readmitted witnesses writes an **assumption** into its epoch start, as does a new cluster. The assumption is that the disks are current. It blocks the sign-off until a primary has read the bank's log to its end. Except in a new cluster, that read must begin after the bank's lag bound.
+
+If a receipt shows that the disks are old, the primary starts a restore epoch, whose ledger has the steps of a forced
+failover. A restore from a backup starts such an epoch directly. A backup is one follower's snapshot of each shard.
+
+### Repeating the lost operator actions
+
+**Repeat the lost orders in their original order, and resume.** Your resume states that you have repeated them. Then take a new backup.
+If you do not know the order, repeat them all until a round changes nothing.
+
+| After the recovery point, someone | Now |
+|---|---|
+| Cancelled a payout | Cancel it again. If it is `uncertain`, the cancellation is recorded and gets the outcome `unknown`: the payout is not sent, and a resolution as `cancelled` completes the cancellation. If its replacement was paid, it is `uncertain` and names that in `replaced_by`, so resolve it as cancelled. |
+| Cancelled a pay run | Cancel it again. Until the resume, the ID of a run that was lost entirely is accepted, and so is a mistyped one. Afterwards that needs `--allow-unknown`. The command exits with 4 while its counts may omit paid rows: pay the run's file again under its ID, which sends nothing. |
+| Wrote a payout off | Write it off again, which also stops an unsent replacement. If it is `pending`, cancel it first. |
+| Resolved a payout that has no receipt | Resolve it again, **or it is sent again**. Until the resume, a `pending` payout can be resolved too, and so can one that the repeated cancellation of its run has `stopped`, also with the earlier export. An `uncertain` one may need a new export. |
+| Reissued a payout, or paid a file with `replaces` or `--corrects` | Repeat that. It is refused until its original is cancelled again, and it must exist before its own cancellation or write-off. The reissue of a rebuilt replacement is refused, also after the resume, until the file with that replacement is paid again. If its original's run is already cancelled, `reissue` is refused unless the bank has paid a correction of that reissue, and `pay` needs `--pay-run`: that run if the cancellation had stopped the replacement, or another one to pay it. |
+| Declared another system only by command, or accepted its receipts | Declare it again. Unless the bank echoes origin tags, its payments since the backup were rebuilt as payouts, so write off those that are owed. |
+| Loaded, amended or approved a held run, or changed an employer's threshold | Repeat the threshold first, and then the files. Every held run needs a new approval: `pay-run held --awaiting-approval` lists them. |
+| Paused a shard | Leave that shard out of the resume. |

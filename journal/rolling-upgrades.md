@@ -85,3 +85,19 @@ An earlier run of the test's own cluster, without class archives, held a write f
 
 A last run gave the routers C2 and their warm-up, as a deployment does, at a load average of 40 to 80. Five restarts of routers between the two builds held writes for 160 to 285 ms, and four of primaries for 165 to 459 ms.
 Before its first restart, the generator itself fell 3 s behind its schedule. The run changed two conditions at once, so it does not show which of them mattered.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### A process with the wrong release
+
+Two processes exchange messages only if they use the same cluster version.
+
+| A process lacks the finalized version, and | Result |
+|---|---|
+| Its data directory has that version | It exits with 1, and leaves the directory untouched. |
+| It starts on an empty or old disk, or is a router | It exits with 1 when it first meets a finalized process. |
+| It has already talked to another process of its own version | It keeps running, but the finalized processes close its connections. `status` shows `version_refused`. |
+
+In each case, start it with the release that the cluster runs. To restore a backup, use a release that supports the version at the time of the backup, or a later one.

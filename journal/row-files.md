@@ -110,3 +110,23 @@ RocksDB until it ended, and scans would have a third source. Staged rows and a c
 `RowFilesFaultTest` cuts the power after every append, commit and deletion of seeded histories, and recovers each manifest that RocksDB may have made durable. It flips bits throughout each kind of file, and fills the disk at
 each append. Four mutants remove a sync of a file, a sync of the directory, the flush before a deletion and a checksum, and it catches each. `RowFileStoreTest` compares the whole store with a sorted map, beside its threads.
 `RocksPowerLossTest`, `StoreFaultIT`, `LargeShardIT`, `BackupIT`, `CompatibilityIT` and `UpgradeIT` run on row files too, and a chaos run of 9 epochs passed with tails of 16 KiB and copies of files.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Row files
+
+A node keeps its accounts, claims, payouts and the tables `B` and `C` in row files, beside RocksDB's files. RocksDB holds the other tables, and the `RowManifest`, which lists each row file with its
+length and checksum. A write first makes its rows durable in the files, and then commits the new manifest in one batch with its other rows. A start discards
+the bytes and files that the manifest does not list. If RocksDB still has rows of these tables, the start moves them.
+
+| File | Content |
+|---|---|
+| `<id>.rows` | A log: rows in the order of their writes. A start reads each log to build its hash table. The **resident log** has all accounts, and is rewritten when over half of it is outdated. The **tail** has the newest rows of the other tables. The manifest has the XOR of a log's stripes of 16 KiB, from which a start or a scan recomputes damaged rows. |
+| `<id>.run` | Rows sorted by key, in a tree of pages. A tail becomes a run at `row_tail_bytes`. When there are 32 such runs, the oldest 16 are merged into one with Zstandard pages of 4 KiB, without the rows that were replaced. That run is final. The rows of table `C` go to runs of their own, which are merged again whenever one is no larger than the newer ones together. |
+| `<id>.index` | The hash index of some consecutive runs, in buckets. An entry is 40 bits of the key's SipHash-2-4 and the run's number. Each store draws its own hash key. |
+| `<id>.filter` | For each bucket of one index, 128 bytes with its location and its Bloom filter |
+
+Every row of a log, every page and every bucket begins with a checksum that also covers its file's ID and its offset. A lookup verifies all that it reads.
+A row is its key's length in 2 bytes, its value's length in 4 bytes, its key and its value. A value length of -1 marks a deletion.

@@ -73,3 +73,27 @@ records too, but only the active log was set aside. The new history's trim posit
 My first scenario did not show it: the append that detaches a log also trims it, unless the witnesses are keeping records for a slow replica. That is the very replica to which such a failover goes.
 
 The trimming of the active log is safe, in a recovery too. It stops at the record that precedes the append, which both histories have, and so do all before it.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Salvage
+
+A process that returns may have acknowledged payouts that a forced failover or a rollback has lost. The primary reads it page by page, and commits each payout that the shard lacks
+as a salvage record, with any cancellation that follows it. Those records fill a list in the ledger, and create no payout. The code is in `reconciliation.Salvager`.
+
+| Source | What is read | What keeps it until then |
+|---|---|---|
+| A witness outside the group in use | Its whole log | No primary trims it. |
+| A witness in use | Its logs from before the forced epoch | It sets them aside instead of truncating or trimming them, and deletes them once each region has the salvage. |
+| A forked node | Its log after the fork, uncommitted records included, and its rows where the log is trimmed | Its fetches get no answer. It then archives its data and reloads. |
+| A candidate | Its uncommitted records from before the forced epoch | It sets them aside like a witness, before it copies the witnesses' log. |
+
+A node whose state is damaged offers only its log, and its repair waits until that is read.
+
+### Paying a salvage export
+
+Pause the outbox, and pay the export. It has the original requests with their keys and pay runs, so paying it twice is safe. It also has whole account numbers, so delete it afterward.
+To leave a payout out, delete its line and pass `--expect-count`. A run is refused as a whole if a file or a run may have paid one of its wages since, under another key.
+A run whose declaration was lost has no period, so any later payment to the same destination counts. The same holds for a run's rows that are submitted without a file and a period in the first hour after the loss. Repeat the cancellations of that time, and then resume.

@@ -77,3 +77,28 @@ Neither was run at the target's rate.
 
 `ScanFingerprintTest` changes one field of an entry between the reply and the scan, with the lookups turned off. `ReceiptReadTest` has a failed proof and a wrong prediction.
 The first test of a failed proof could not fail: with 200 ms a page, the next page's probe fell into the failure's backoff. With 1 s, the cache expired before the false page was needed. It now uses 600 ms.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The bank's receipt log
+
+Where the bank's log and the database disagree, the bank's log counts. Every 10 s, each primary reads the new receipts through a gateway, commits what it found, and
+then commits its cursor. The gateway fetches each page once for all shards.
+
+Almost every entry repeats a receipt that the shard has. So the gateway sends 64-bit **fingerprints** of those entries, and the primary compares them with those of the receipts and claims
+that it has recently applied. It asks for a page's receipts, and reads their rows, only if one is unknown (`reconciliation.KnownReceipts`).
+
+A late receipt can appear before that cursor. So a second, stable cursor passes only the receipts that were read again a lag bound after the log had reached them.
+Every read that must prove a key's absence begins there (`reconciliation.StablePrefix`).
+
+At a bank that settles later, a payout's result is a later entry with the same receipt ID. The primary looks up the submitted payouts if the bank changes its entries instead, and commits that
+a result is overdue (`SettlementMonitor`).
+
+A cursor is trusted only once the shard's own receipts have appeared after one. Until then such a read begins at the log's start. The shard also checks that the log has
+each of its receipts (`LoggedReceiptCheck`), and that they do not change (`ReceiptRereader`).
+
+That is how a shard learns of returns, and of receipts that the cluster did not cause. Such a receipt concerns two shards. The
+account's shard stores a row that stops the key from being sent. The key's shard claims the key for that account, so that no other
+account can use it. The code is in `reconciliation.ReceiptLogFollower` and `gateway.ReceiptLogScanner`.

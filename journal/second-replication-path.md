@@ -82,3 +82,16 @@ failure timeout of 3 s and preceded the limit of three heartbeats. It shows that
 A random seed refused writes for over 60 s. Three nodes of one region loaded snapshots for 33 s while the witnesses were full, and the primary changed meanwhile. The new primary had trimmed the log after
 those snapshots, so each node began a second one, although the witnesses had kept every record for that region. A node that has just installed a snapshot now starts no other while a witness advances its log, or for 1.5 s.
 The seed then passed. Trying the witness before every snapshot was not built: it would delay each new node, whose records no witness has.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The second replication path
+
+Followers fetch the log from the primary. If a follower lacks a position 300 ms after the primary announced it, or does not hear the primary, it also fetches from the nearest witness
+that does. So while only the link between the regions is cut, the standby stays within a second of the primary, through the third site. The code is in `replication.WitnessFetcher`.
+
+A witness serves only committed chunks that have their bodies, and only while the primary is active. They count as received once the primary confirms them, so
+during such a cut `payouts_at_risk` and the next ledger still grow. A follower cannot trim its log without the primary. It stops using this path at a million chunks, which take about two hours at full load, or
+when its journal is larger than its free disk space. A follower that has not heard a primary since its start does not use it.

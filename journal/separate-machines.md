@@ -438,3 +438,31 @@ of the load, and not the preloaded ones. A percentile is that of the median seco
 | The sum of a pay run of a million payouts, 50 times, in the second run | Median 41 ms, and 106 ms at worst | 100 ms: met in 49 of 50 |
 
 No payout failed, was left `uncertain` or `unresolved`, or reached the bank twice. Release 0.3.0 or an earlier one took 28 s for the region, used 2.5 cores a shard, and delivered 127,000 payouts/s.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Sizing
+
+These cores are for 300 payouts and 5,000 reads a second on each shard, in vCPUs of an AMD EPYC virtual machine. They are from four shards on one
+machine. At ten times the payouts, 40 shards on separate machines used 2 cores each in all.
+
+| Process | Cores in use | Cores to provide |
+|---|---|---|
+| Router | 0.6 for each 10,000 requests a second | One event loop (`api_loop_count`) for each 10,000 requests a second, one core for each loop, and two more |
+| Primary | 0.3 | 4, which the nodes of up to five shards can share. A failover or a catch-up uses them. |
+| The follower that answers the reads | 0.2 | The same, because any node can take any role |
+| Another follower | 0.05 | The same |
+| Witness | 0.05 for each shard | 2 for ten shards |
+| The gateway that sends | 0.2 for four shards | 4 |
+| Coordinator | 0.03 | 1 |
+
+Prefer few routers with busy loops, because they batch better. For 40 shards, run four routers in each region, each with 7
+loops on 9 cores. Three of them can then carry the whole load.
+
+| Resource of a node | Size |
+|---|---|
+| Memory | 1 GiB, whatever its history, and up to 45 bytes for each account. Add at least 2 GiB for the page cache, also to a container's limit. The resident size that `top` shows includes mapped files, which are part of that cache. |
+| State | About 325 bytes for each payout with a UUID as its key and no metadata, and 140 more on the home shard if it is in a pay run: 47 GB for 100 million. Accounts and recent payouts take up to 1 GB more. |
+| Disk | Twice the state, for a snapshot, and 10 GB for the log: 105 GB for 100 million payouts |

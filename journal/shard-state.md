@@ -32,3 +32,30 @@ row was timed.
 - **Leaving the account alone when only a payout's gap status changes** would save two of seven reads and writes in a
   large gap. The simulation failed 18 of 200 seeds: it checks that an account's version covers every change of its
   payouts. In the one seed that was traced, the totals shown were right. The rule was kept all the same.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Versions of earlier releases
+
+A process converts an earlier data directory at its first start, and the earlier release then refuses it.
+
+| Release | Data directory | Journal | State rows | Backup |
+|---|---|---|---|---|
+| 0.3.0 | 1 | 1 | 1 | None |
+| 0.4.0 | 2 | 2 | 3 | 1 |
+| 0.5.0 | 3 | 2 | 4 | 2 |
+| 0.6.0 and 0.6.1 | 4 | 2 | 4 | 3 |
+
+### Conversions
+
+A payout's row names a ledger only if the entry lacked its body, or came from a receipt. Every other entry is in the ledger's range, which ends at the
+epoch start's `whole_through_position`. Earlier releases wrote no such field, so every entry of their ledgers is marked in its row.
+
+The conversion from version 1 reads every payout once, to derive `d`, `f` and the owed totals. Where a receipt contradicted an
+operator's `paid` or `declined`, the payout takes the bank's result, and the operator's moves to `resolved_state`.
+The conversion from version 2 reads every payout again, to derive `e`, `h` and `t`. The conversion from version 3 does so to derive `d`, `f` and the owed totals anew, and the sums of key hashes in `m` and `r`.
+The conversion from version 4 does so to derive each pay run's cancelled, written-off and superseded totals.
+
+Nodes convert their rows at different log positions. So a record is applied under the highest `rules_version` of the epoch starts and `VersionChange` records before it. That is the cluster version: 6 in this release, 5 in 0.6, and 4 in 0.5.0. The rules up to 5 are frozen in `node.state.legacy`. A node stops at a later version than it implements.

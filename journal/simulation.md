@@ -416,3 +416,100 @@ Two further seeds make progress, and pass the final audit's time limits.
 
 We first extended both limits, while a snapshot page or an unread log was observed. A reviewing model showed that this was weaker: any shard's page counted, the extension outlasted its cause, and such rereading had been a fault
 of the product before. The limits are restored. Both seeds are known issues, and still run as expected failures. A change that shifts the draws can make them pass without a fix.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### A run
+
+A seed draws 1 to 3 shards, tiny segments, pages and retention, and a subset of the faults. Clients write, replay,
+conflict and read through the routers for 5 to 20 simulated seconds of faults. Then the faults end, and the audit runs.
+
+| Area | Faults |
+|---|---|
+| Process | Crash, rejected connections that look like a crash, orderly stop, pause, suspension with a stopped monotonic clock, wall-clock step, power cut (also between two disk operations of one task) |
+| Disk | Lost and torn unsynced writes, lost directory changes, stuck, full, failed fsync, flipped bit, old image, empty |
+| Store | An unreadable row or a lost key-value store on a node or gateway; the disk of an earlier cluster on a node, witness or gateway |
+| Network | Loss, delay, duplication, reordering, replay of old messages, silent and one-way partitions, replication stalls |
+| Partial | A slow disk, periodic pauses, delay and loss on one link or one machine, a primary cut from routers, gateways or the other shards, a fault at either end of a relayed message |
+| Site | Power cut, destruction, power cut of the whole cluster |
+| Bank | 429, rejection, either of those after acceptance, lost request, lost reply, 5xx after acceptance, held request, delayed receipts, disconnection |
+| Recorder | Lost probes, grants or attestations, followed by a fault of that witness, of its site's gateway, or of both |
+| Topology | One machine's file has wrong sites, sign-off policy, provider, request bound or witness contents; or a new provider is rolled out |
+| Upgrade | In two runs of seven: restarts with a build that supports one more cluster version, rollbacks, and a finalization with a power cut or beside old builds |
+| Operator | Switchover, pins, failover with one or two candidates, manual sign-off, cancel and replace |
+| Payroll client | In half of the runs: pay runs, cancellations of payouts and runs, returns, reissues, and a reader of the change feed |
+| Payroll clerks | In half of the runs: files, killed clients, repetitions under other run IDs and with changed amounts, cancellations that miss shards, and concurrent corrections. They confirm no finding. |
+| Timed | Any process or disk fault, up to 200 ms after a chosen step of a recovery, a snapshot or a send |
+
+| Last digit of the seed | Mode |
+|---|---|
+| 0 to 3 | Random faults |
+| 4 | Then, if the preceding digit is even, an operator pays by other means during an outage of the bank. If it is odd, the bank's URL leads to its sandbox. Gateways and primaries restart meanwhile. |
+| 5 | Then old disks are put back while nothing is sent. Up to two stopped or cut-off nodes of each shard keep theirs, and return at once or later, as may one witness's. Clients keep presenting lost tokens. |
+| 6 | Then all disks are lost. If the preceding digit is even, the cluster is restored from backups of different ages, and one machine later returns with its disk from before. If it is odd, it starts from a cold copy, and must detect that. |
+| 7 | The provider's bound is configured, so nothing may stay uncertain |
+| 8 | One site is then permanently destroyed, under load |
+| 9 | All witnesses are in east. East is then lost, and an operator forces a failover. The unknown range may hold chains of replacements, and some receipts may be invalid or lack their keys |
+
+In every fourth block of 20 seeds, from 60 to 79 on, the bank settles later. Its events are repeated and reordered, or it changes its entries in place. Some results are overdue, and an operator resolves them.
+
+Two runs in five have whole records at the witnesses, two are in evidence-only mode, and one switches between them at random times.
+Journals get flipped bits, zeroed sectors and truncations, while their process runs or is stopped.
+
+At any time, only one witness of a group, one coordinator and the nodes of one region have lost data. After a forced
+failover, the nodes and the coordinator of east count as lost until they have caught up, and so do the spare witnesses
+until they are admitted. The retired witnesses do not count.
+
+### Checks
+
+The checks rebuild each shard's committed log from what the nodes store, and interpret it without the production state
+machine. A failure names its check.
+
+| When | Checked |
+|---|---|
+| Every step | The bank receives a key at most once, only from a committed batch, and no send of an older epoch begins after a promotion. No batch commits before sign-off, or while a contradiction is unsettled. No payout is sent after a replacement of it has arrived. |
+| Every step | Nodes agree on committed records and show no others. A commit has two witnesses with its bodies, or one in evidence-only mode, and was appended before its epoch was sealed. |
+| Every step | No witness forgets a seal, or is readmitted without a committed record that it had accepted. None discards or skips evidence that a region lacks, unless that region was declared lost or a failover was forced. No node gives up records that it has reported as fsynced. |
+| Every step | A witness reports only committed records as committed. An epoch start's gap includes every chunk that its node has only from a witness. |
+| Every step | Every read satisfies its token and its budget. Nothing commits that was never sent, or was reported as not committed. |
+| Every step | Every message is one that the transport authorizes. Production code throws only after an injected disk fault. |
+| Every step | A switchover whose candidacy took under 1.5 s has no payout in its gap. |
+| Every step | Every send has the grant of each recorder that its batch names. No recorder both grants and attests a pull. |
+| Every step | Nothing is sent against an acknowledged cancellation of a payout or a pay run. |
+| After the faults | Every shard pays again within 60 s. Every acknowledged payout is in exactly one place, with the bank's result. |
+| After the faults | Pay run totals, owed totals and their indexes agree with the rows on every node. The change feed has shown every payout's outcome. |
+| After the faults | No receipt that the bank showed in time is reported as missing. In some runs the bank then omits one and changes another, and both must be reported. |
+| After the faults | No worker nets a wage twice at the bank, under any keys. Each payroll that was not cancelled can still be paid in full. |
+| After the faults | Ledgers are exact and signed off, totals add up, and all nodes hold the same state. Every forced ledger listed each invalid receipt as a contradiction before its sign-off. |
+| After the faults | A payout is uncertain only for one of these causes: a lost request; a crashed gateway's batch that has no committed refusal and that no running recorder can attest; a forced failover that lost the payout's cancellation or withheld its account; a waived bank; or another system's payment of an earlier payout of its account. A refused payout may also stay uncertain if the bank has refused falsely before its batch was closed. One that the bank keeps rejecting stays pending. |
+| After the faults | An account is withheld if a restored replacement names a payout that is not restored. It is never withheld unless that payout was discarded. |
+| After the faults | Nothing is unresolved while its body or receipt survives. With whole records and no forced failover, every acknowledged entry of a ledger is `recovered`. |
+| After the faults | Each payout that a forced failover discarded, and that a returned witness or node had, is in the shard or in its salvage. |
+
+### Scripted tests
+
+The tests in `simulation/src/test/java/dev/payoutdb/simulation/scenarios` drive the same cluster through one known
+failure each, with packet filters, and end with the same audit. `-Dsimulation.trace=EVENTS` or `MESSAGES` prints a run.
+Most run under three seeds. Seed 1 turns `delegated_claims_enabled` off, so both write paths are tested.
+Seeds do not survive a change of the code, so turn a failing seed into a scripted test before fixing it.
+
+journal/simulation.md has the results of the long run and of the mutation check.
+
+### Experiments
+
+`tools/simulate experiment NAME` measures a trade-off in virtual time. The site delays are exact and computation takes no
+time, so a result is the protocol's own latency. `--help` lists each experiment's options.
+
+| Name | Measures |
+|---|---|
+| `witness-placement` | Latency and availability of both witness layouts, and what each lists after a region's loss |
+| `claim-overlap` | Acknowledgement latency from each region, and log records for each payout |
+| `remote-writes` | Acknowledgement latency to the other region, without and with delegated claims |
+| `replays` | Acknowledgement latency of new payouts, with and without 20 replays for each |
+| `send-timing` | The payouts that a gateway's crash leaves uncertain |
+| `failure-timeout` | Failovers caused by a primary's pauses, at each failure timeout |
+| `slow-primary` | The time until a slow primary loses its role, and the needless promotions, at each `slow_primary_timeout_ms` |
+| `shard-count` | The messages that each kind of process receives in a cluster of 400 shards |
+| `claim-rebuild` | The time from the fence confirmations of a forced failover until every shard has its key claims |

@@ -67,3 +67,39 @@ Rows cost CPU time on both nodes, and are sent uncompressed. A checkpoint's tabl
 Seed 1406 missed the final audit's time limit: with `page_bytes` of 206, eight pages in flight carried about 3 KB a second between the regions, and a copy took 108 s.
 We first took it for a row transfer with one round trip a page, and extended the audit's limit, which a reviewing model rejected. The trace showed a file copy whose window was counted in pages.
 The window now has 8 MiB, in 8 to 64 pages. With the default page size nothing changes.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Snapshots
+
+A node that is behind its peers' logs, or whose state is damaged, loads a snapshot. Its disk needs room for two states.
+
+A transfer has no timeout while bytes arrive, so it also works on a very slow link.
+
+A large state is copied as files, from a node of the same site if one is current. After a restart of either node, the copy keeps its complete
+files. If the source is lost for 30 s, the node changes to another one. The copy then starts again, or continues as rows if the link is slower than 10 MB/s.
+
+A small state, or one whose sources are all damaged, is sent as rows. The node sends an 8-byte hash for each row that it has, also from an interrupted
+load, and receives only the rows that differ.
+
+After the load, the node catches up from the log. Its peers keep at least 3 million positions for that, and up to 30 million on a busy shard. If the log has
+advanced further meanwhile, the node loads the changed rows again.
+
+### Key-value store
+
+The store is a RocksDB database with one column family, LZ4 and no write-ahead log. A crash leaves a prefix of whole
+write batches. The table format is pinned to version 7.
+
+| Path | Content |
+|---|---|
+| `current/` | The database in use. The file `DAMAGED` in it describes damage that awaits its repair. |
+| `copy/` | Another node's files, while they are copied. It survives a restart, and is renamed to `staged/` when it is complete. |
+| `staged/` | A snapshot that is being loaded. It survives a restart, and is renamed to `loaded/` when it is complete. |
+| `loaded/` | A complete snapshot, which is about to replace `current/` |
+| `checkpoints/` | Hard links for the nodes that are copying this one. It and `discarded/` are deleted at a start. |
+| `archive-<n>/` | An earlier database that was kept for an operator |
+
+RocksDB's native library is extracted once into `$XDG_CACHE_HOME/payoutdb` (by default `~/.cache/payoutdb`), or into the
+store's directory if that fails. The copy can be deleted while no process is starting.

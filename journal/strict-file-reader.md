@@ -56,3 +56,52 @@ The rules apply only to new payouts, so a stored one can always be replayed.
 
 69 generated variants of `examples/payroll.csv` had other separators, encodings, titles, empty rows and damaged cells. None was misread. Three ordinary forms are refused with their cause,
 all by design: a last `reference` without a line break, a further column with values, and amounts in scientific notation.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Accepted and refused input
+
+| Accepted | Refused, with the row and the cause |
+|---|---|
+| A byte-order mark; CRLF; comma, semicolon, tab or bar separators | Text that is not UTF-8, unless `--encoding` names it |
+| Title rows, empty rows; headers in any order and case, as in `Account ID` | A row above the header that may be data; a subtotal row; more or fewer cells than the header; a value after the first header that has none itself; a repeated key; rows between two stray quotes |
+| `1234.5`, `1,234.50`, `1.234,50`, `1 234,50`, `$1,234.50` | `1,234` and `1.234` without `--decimal-separator`; more decimals than the currency has; `1.2E+3`; an amount that an unquoted comma has split |
+| In a comma-separated file, `"1,234"` JPY and `1.234` KWD | Those forms for IQD, or beside an amount that contradicts them; two notations for one currency; a symbol of another currency; zero or less |
+| Bank numbers as `000123`, `'000123` or `="000123"` | `1.23457E+11`, `123456.0`, `1,234,567`, `####`; a number that does not fit its scheme; only zeros after the 15th digit, unless it is a valid CLABE with a leading zero, or with `--trust-long-numbers` |
+
+An account number that has lost only its leading zeros cannot be told from a valid one. Keep that column as text.
+The API's rules for new payouts apply too. A row that breaks one is accepted only if its payout is already stored.
+
+### Control totals
+
+A file that was cut off can look valid. Give `--expect-count N` and `--expect-total 20153.50`, with the figures of the system
+that wrote the file. For several currencies, repeat the option as `--expect-total USD=20153.50`. A row labelled `Total` is
+checked in the same way. It must have no account number. Without one of these, a file that is cut between two rows equals a whole one.
+The setting `require_control_total` refuses every file without them.
+
+Without a control total, `pay` refuses a file in which one row is the sum of three or more others, or whose last row has no line break.
+With one, that row must still end in a cell that is certainly whole: a quoted cell, a currency, an ignored column, an IBAN, a CLABE, a US routing number,
+or an amount that the total or its decimals confirm. If a refused file is whole, end it with a line break.
+
+### Other columns
+
+Every row is paid at once, by transfer. A column that `pay` does not understand may say otherwise, as `Pay method` or `Hold` can. So the file is refused until an option names each such column.
+
+| The column | Option |
+|---|---|
+| Is one of the payout's, under another header | `--column account_id='Employee no.'` |
+| Decides whether a row is paid | `--require-value Status=Approved`. The file is refused if a row has another value, whatever its case. Repeat the option to permit several values. `Hold=` demands an empty cell. |
+| Has no bearing on the payment | `--ignore-column Hours` |
+| Is empty in every row, or is `department`, `division`, `team`, `cost_center`, `cost_centre`, `job_title`, `first_name`, `last_name`, `email` or `bank_name` | None |
+
+### Keys that can change
+
+| Danger | What `pay` does |
+|---|---|
+| A spreadsheet rewrites a key such as `00417` or `2027-01-15` | It requires `--pay-run` for a file with such keys, so that they are recorded. |
+| The locale decodes `--pay-run März` differently, as under cron | It refuses a non-ASCII ID unless the locale is UTF-8. |
+| An ID looks like another one, through a typographic dash, an invisible character or a decomposed accent | It refuses the ID. It never corrects one, because that would change the keys of a run that is paid. |
+| A key, an account ID or a name is an error value such as `#N/A`, a placeholder, or has a `?` for a lost character | It refuses the row. |
+| An earlier file was paid under another spelling of the keys | The cluster refuses the file with the finding `respelled_key`. |

@@ -51,3 +51,42 @@ The figure includes the change of the normal latency, which was 45 ms with the p
 understates a move to east by as much. The slowest write during a return took 334 to 365 ms.
 
 What remains is mostly cold code: a node's first promotion costs 130 to 210 ms more than its later ones. On a machine with a load average of 70, the SIGTERM rows took 467 and 479 ms.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### A switchover
+
+1. The primary probes the target, and goes on writing. The target must complete a write at the coordinators, reach a seal quorum, and lag by at most
+   1.5 s, or by 250 ms for a return. Otherwise the switchover is refused after 2.5 s, and no write has waited.
+2. The primary stops taking writes, and sends the target the end of its log. Routers hold new writes.
+3. The target takes the next epoch once it has applied that end, and then gets the held writes.
+
+The target must accept the offer within 2 s, and the old primary resumes its writes after 4 s. So a switchover's ledger has payouts only if the target's candidacy
+stalls for over 2 s, or if the old primary's data is damaged.
+
+A target waits while it knows of another live candidate. If it deposes a candidate that it had not heard of, its ledger records a failover, because that
+candidate may have accepted writes.
+
+### SIGTERM
+
+Before it stops, a primary offers its role to each follower in turn. It prefers healthy followers, and among them those in its own site. If none has
+taken it after 15 s, the primary stops anyway, and a failover follows. When all of a shard's nodes get the signal together, they
+stop at once.
+
+The runbook has the steps of a rolling restart.
+
+### The return
+
+A shard's **preferred site** is the site of its first node in the topology. Acknowledgements are usually slower in the other region,
+so the role returns by itself once all of these hold:
+
+- The primary is not pinned, and has had its role for `return_delay_ms`.
+- Every ledger is signed off, all three witnesses are readmitted, and no read of the bank's log after a short outage is under way.
+- The preferred site is not declared lost, and has a node that is healthy, current and not in quarantine.
+
+A return has failed if a fault moves the role again within 10 minutes. Each consecutive failure doubles the delay, up to 128 times. The count
+comes from the shard's log, so it survives restarts. An operator's promotion resets it.
+
+Until the return, a note in `status` says what the shard waits for. `GET /v1/shards` has the same text in `placement.return_blocker`.

@@ -75,3 +75,21 @@ one wage in ten pay runs now varies the amount. Their checks are unchanged.
 
 `ClosedBankIT` failed in 2 of 6 runs: the waiver got 200, but the shard went on waiting for that bank. By reading, the request was checked twice. The first check refused it while the change of provider was
 not yet applied, so nothing was appended. The second, which gave the answer, came after the change. The answer now depends on the recorded waiver.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Without a seal quorum
+
+Nothing fails over by itself. A forced failover takes the most advanced reachable log, and its ledger is marked
+incomplete. The shard sends again only after four steps: an operator confirms that the old gateways can no longer reach the bank, the shard reads the
+bank's log, it rebuilds its key claims from all shards, and an operator signs off. The sign-off pauses the outbox, so that the lost orders can be repeated.
+
+The target compares the logs of every node and witness that answers within 1.5 s, in any witness group. That includes a restarted witness that does not serve yet.
+Each witness of the group in use must be **verified**, or **waived** by name in the request. It is verified if it answers from its registered store, has no damage, discarded
+no bytes at its start, and has no later record that the target cannot copy. Of every other group, two witnesses must answer, or the silent ones be waived. The epoch start
+records the result (`failover.ForcedSources`). The target also gives up if a node has later records that it cannot copy, or if fewer than two witnesses of the group to install serve.
+It checks this before it takes an epoch, because a forced epoch rules out an ordinary failover, and compares the logs again afterward.
+An epoch start at a log's end ranks that log higher only if a node has committed it or a witness has it.
+It ignores a delayed request if a later primary is alive.

@@ -44,3 +44,17 @@ whether the product meets 99.9% within 5 s. It gave no reason to warm the nodes,
 Vert.x closes idle connections at once, and the others after their reply, both unannounced. A client that has just written its next request cannot tell
 whether it was handled. `ConnectionDrain` holds the shutdown until a reply has said `Connection: close`. In three runs of `bench routing --scenario router_restart`
 with 600 single payouts a second and no reads, none of 31,073 writes lost its reply.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Starting and stopping a router
+
+A starting router first sends requests to a private copy of its API, so that the JVM compiles the request path. They never reach the cluster.
+It waits up to 4 s for this **warm-up**, and up to 2 s more to learn a primary and the revoked tokens. Then it listens.
+The settings `router_warm_up_requests` and `router_warm_up_wait_ms` change the warm-up.
+
+On SIGTERM, a router stops accepting connections, and answers the next request on each open one with `Connection: close`. It closes
+connections that stay idle for 1 s, and gives the requests in progress 12 s. Only a request that is sent at the instant of such a close
+loses its reply. The SDK repeats it on another router.

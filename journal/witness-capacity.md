@@ -34,3 +34,26 @@ The sparse index alone bounds the heap. The stored index alone gives the restart
 
 The default capacity went from 16 GiB to 256 GiB. That exceeds many disks, and a full disk stops the process, so a witness also counts as full at
 95% of the space that its disk has for it.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Trimming
+
+A witness discards a record only when a node in each region has fsynced it, and a body only when those nodes have that body.
+In the standby's region that node is the standby, which gives its role to a peer that stays ahead of it for 30 s, by at least a tenth of its lag. While the witness is under a quarter full, it also keeps what any reachable replica lacks.
+
+So the witnesses grow while a region is down. When a commit needs a full witness, the primary refuses writes. It still commits
+the records of recovery and of the outbox, because those free the space. If the region will not return in time, an operator
+declares it lost, and trimming goes on without it. The witnesses then keep a record until a second node outside that region has it, or any follower if the shard has only one node outside.
+If every region is declared lost, the primary and any follower suffice.
+
+A witness counts as full before its disk is. Its **reserve** is 5% of the disk, and it keeps a further 640 bytes for sending each pending payout, up to half of the disk. If half of the
+reserve is used nevertheless, as by other files, no new batch begins. The last quarter takes only epoch starts. The code is in `witness.WitnessCapacity`.
+
+A failover may need a witness that filled early and fell behind. That witness trims committed records while it catches up, under the same rule for the regions, and a witness with a longer log
+may take the place of the second node. The new primary meanwhile sends its committed records to lagging followers. The code is in `node.RecoveryTrimmer`.
+
+A lagging witness may need records that the primary has already trimmed. The witness skips those that both regions have, and gets the rest
+from another witness. Its older records may hold the last copy of a body, so it keeps them until the primary has searched them.

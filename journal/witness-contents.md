@@ -54,3 +54,40 @@ after the promotion, before it had been searched. Each loss came after the previ
 Copying the gap with its bodies would close the window, but needs a durable replay point. Until then, an empty witness is readmitted
 only when no entry is unresolved, or both other witnesses have been searched. This saves no data in that seed. It makes the
 readmission, and so `status`, tell the truth about when a second loss can be survived.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### The log
+
+Each shard has one log, and its state is a deterministic function of the committed log. A record is identified by its
+epoch and its position. An epoch is one term of one primary process, and has a number and a random ID. Positions continue across epochs.
+
+A record has **evidence**, which is enough to list and verify a payout, and may have a **body**, which is needed to send it.
+The records of one group commit form a **chunk**.
+
+| Record | Evidence | Body |
+|---|---|---|
+| Key claim | key, account | |
+| Payout | key, account, amount, currency, pay run, and two hashes of the request | the whole request |
+| Outbox batch | members, and the one pull of one gateway incarnation that may send them | |
+| Batch outcome | receipts, or the attestation of a gateway or a recorder that it was never sent | |
+| Recovered body | key, source | the whole request |
+| Return | key, the returned receipt, and the bank's code | |
+| Home update | rows about payroll files, with a hash in place of each destination | |
+| Manifest update, pay run sweep | a pay run's keys, or those that its cancellation stops | |
+| Salvage | a salvaged payout with its whole request, or its cancellation | |
+| Epoch start, ledger update, receipt log cursor, the bank's identity and outages, values in force, operator action | all of it | |
+
+A record is **committed** when the primary and two of the three witnesses have fsynced all of it. Only
+committed records are acknowledged, applied, read, sent or replicated, so applied state is never rewound.
+
+### Evidence-only mode
+
+With `remote_bodies_enabled=false`, only the witness in the primary's site gets the bodies, and a commit needs the evidence on two
+witnesses and the body on one. While that witness is slower than `body_timeout_ms`, all three get the bodies. The mode saves disk and
+bandwidth at the other sites, but no round trip. After the loss of the primary's region, a payout that had reached the bank is
+`reconstructed` from its receipt, and the others are `unresolved` until a client submits them again.
+
+The setting can change at any time and applies to new chunks, so one log can hold both kinds. Recovery looks at each chunk.

@@ -44,3 +44,29 @@ The registration also delayed the admission of a forced epoch's witnesses until 
   One on an empty directory cannot be told from a further replacement. A primary with the old address registers it, and the other nodes then need both other witnesses.
 - A store gets a new ID at another host name or address, and keeps its earlier ones. So a copy is known as the member until it is registered, and its original is not known afterwards.
 - The restarted original of a clone with the same host name and addresses cannot be told from an old disk. [Two such stores count as empty](bugs/originals-of-two-cloned-witnesses.md), and three as an undeclared restore.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Old and empty disks
+
+Any process may start from an old or empty disk.
+
+- A starting **witness** first adopts the highest epoch known to the coordinator and to both other witnesses. It cannot tell
+  whether its disk is old, so the absence of a record there proves nothing. A primary refills it, and then **readmits** it.
+  It starts without one peer if two coordinators have run since all three were in contact or since its own orderly stop, or if that peer's site is declared lost.
+- A starting **node** is a follower. It catches up from the log, or loads a snapshot. Its old state stays in use until
+  the snapshot is complete.
+- An empty **coordinator** does not vote until it has synced.
+
+A **seal quorum** is therefore two readmitted witnesses, or all three, of which at most one was empty. For example, position 105 is
+committed on the east and central witnesses, and central restarts from a disk that ends at 100. A seal of central and west alone
+would miss 105. So until central is readmitted, a failover also needs east.
+
+### Replaced witnesses
+
+A replaced witness may still run, and a node with an old topology file still reaches it. So the coordinators store each shard's **membership**: the store and the incarnation
+of each witness in use. A primary registers a new incarnation there before it counts it, which succeeds only while its epoch is the newest. A candidate gets the membership with its epoch.
+In its seal only members are readmitted, and a replaced witness counts as empty. No primary registers that witness again until it starts on an empty directory, and its name is in force.
+Each store also lists its recent incarnations. Two stores that lack their member's incarnation, such as the originals of two clones, count as empty beside a third that has it. The code is in `commit.WitnessRegistration` and `failover.MemberStatuses`.

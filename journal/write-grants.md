@@ -124,3 +124,36 @@ median from 75,800 to 75,500, from 86,200 to 96,600, and from 63,800 to 70,900 p
 - **Seven of 100,000 seeds left unsent payouts uncertain after an orderly stop.** In five, the salvage of a damaged store dropped the intact final
   list with its page, so it now retries row by row. Seeds 23384 and 99514 still fail: the gateway is cut off from the bank, and its drain of 5 s
   ends with a request unsettled, probably a refusal that awaits its lookup. Such a refusal is not stored, so no successor can verify it.
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Write grants
+
+A dead gateway cannot say which batches it had written. So every witness also runs a **recorder**: a table in memory of the
+pulls that a gateway was permitted to write. It needs no configuration.
+
+1. Each pull names up to two recorders that answer the gateway: the nearest in another site, and the nearest in its own. The
+   committed batch names the same ones.
+2. When a request is ready to be written, the gateway gets a **grant** for its pulls from the remote recorder, and then from
+   the local one. If a grant is refused or takes over 400 ms, it abandons the batches.
+3. The primary asks the recorders about any batch that is late. A recorder that never granted the pull says so, and refuses
+   it from then on. The payouts then return to the outbox.
+
+A gateway holds local grants for at most 1,000 unwritten payouts, or for one larger request. That limits what its crash leaves uncertain. A restarted recorder has
+lost its table, so it neither grants nor attests a pull that names its earlier incarnation. While no recorder answers, pulls name none and payouts are
+still sent. The code is in `gateway.WriteGrants` and `witness.Recorder`.
+
+### A gateway's crash
+
+A crash leaves unsent and `uncertain` only the payouts that had their write grants and were not
+yet written. Performance has the measurements.
+
+| What survives | What can stay uncertain |
+|---|---|
+| A witness of the gateway's site, less than 50 ms away | One request. After a power loss, also those that the gateway's operating system had not yet transmitted, which can be several during a backlog. More if a write had stalled for over 200 ms, or a grant had just timed out. |
+| Only a witness that is further away, as after the loss of the gateway's site | Every request that had its grant and was not yet written. During a backlog, or while the gateway is slow, that can be several requests. |
+| Neither recorder, as after a power cut of the whole cluster, or none was reachable | All that the gateway had pulled and not written: up to 16 batches for each shard |
+
+A request that the bank has refused also stays uncertain, if the gateway dies before a primary has committed its report of the refusal.

@@ -95,3 +95,58 @@ peer in advance, and reports failures. Coordinators use the JVM's property too, 
 On two shared cores, `LargePayoutIT` failed in three of three runs on `9a42f04`, with up to 7,220 of 40,000 payouts unacknowledged. It passed twice on `1ccdbda`, and once with relays
 disabled, at a lower load. We suspect that `WriteChannel` resends every batch in flight whenever a slow primary's path changes between direct and relayed.
 That was [confirmed and fixed later](bugs/resends-starve-a-slow-primary.md).
+
+## Details moved from the manual
+
+The manual had these details until it was shortened for 0.7.0.
+
+### Batches
+
+A batch is not atomic, and its reply waits for all its items. Items do not wait for each other, except to keep two orders:
+
+- The payouts of one account are committed in the order of the batch. They are sent together once their claims have ended, or after 500 ms.
+- If a key is repeated, its first item claims it.
+
+### Replacements
+
+The account's primary checks `replaces` before the key is claimed, which takes one more round trip. So a rejected replacement can be corrected to
+another account under the same key. The key does stay claimed if the batch also has it for another account, or if the original stops being replaceable after that check.
+
+### A slow primary
+
+Each event loop of a router keeps about 2 MiB of a shard's payouts in flight, or 4 MiB for requests of up to 100 payouts. The rest wait in the router.
+Each MiB in flight postpones a resend by 2 s, also one through a relay. A new primary gets the writes at once.
+
+When the primary cannot keep up, the writes that can still be answered within `write_timeout_ms` go first. Those that time out unsent get `not_committed`.
+
+### A primary in another region
+
+If the primaries of both shards are in one site and the router is in another, the router sends the payout at once, and the account's primary claims the key. The
+write then needs one round trip from the router instead of two. If that **delegated claim** fails or takes over 800 ms, the router claims the key itself.
+
+### A primary that the router cannot reach
+
+When a primary has not answered for 500 ms, the router also asks it through every gateway, and uses the first that answers as a **relay**.
+It returns to the direct path as soon as that answers. `status` shows `primary_relayed` meanwhile.
+
+So while the two regions are cut apart, each still writes to all shards, through the third site's gateway.
+
+| Request | Through a relay |
+|---|---|
+| Claims, payouts, reissues, pay runs, files, listings, cancellations and pauses of the outbox | They work as usual. |
+| An operator's other actions on the primary, such as a sign-off or a resolution | They are refused with `shard_unavailable`, because a gateway could delay or repeat them. Send them to a router that reaches the primary. |
+| Reads, backups and `failover` requests | They are not relayed, except for the read that finds the payout of an action. A read needs a reachable node that satisfies its token and its budget. |
+
+### A shard without a primary
+
+| The shard has taken no writes, and no candidate has applied a record, for | A write that needs it |
+|---|---|
+| Under 5 s, as in a failover or a switchover | Is held, and does not fail. The router sends it to the candidate, which commits it as soon as its epoch starts. So a recovery with a large gap holds it for up to `write_timeout_ms`. |
+| 5 s or more, or twice `failure_timeout_ms` if that is longer | Is refused at once with `shard_unavailable`, and so are the held ones. The batch's other items are not delayed. |
+
+The same holds for a primary that cannot commit, for example without two witnesses. The refusal's `detail` names the shard and the
+cause. An overloaded primary's writes are held until `write_timeout_ms`. A router notices within about half a second that a shard takes writes again.
+
+An operator's action waits up to 5 s for the next primary. If a primary is lost while it commits an action, the outcome is `unknown`.
+
+A shard that is down affects the payouts of its accounts, and those whose keys hash to it: about 5% of all payouts with 40 shards. The home shard also affects every payout of a pay run, because it admits each first. A payout of an employer other than `default` needs four shards.

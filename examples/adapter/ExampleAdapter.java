@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A small, complete adapter for the API of docs/bank-provider.md, to copy and change. Each call blocks its own virtual
+ * A small, complete adapter for the API of docs/adapters.md, to copy and change. Each call blocks its own virtual
  * thread, and opens its own connection. It uses the JDK's trust store, no client certificate and no proxy.
  */
 public final class ExampleAdapter implements BankProvider {

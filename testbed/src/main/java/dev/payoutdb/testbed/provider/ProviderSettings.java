@@ -13,7 +13,7 @@ import com.google.common.base.Throwables;
 import java.util.Map;
 
 /**
- * The simulated provider's limits and faults, which docs/bank-provider.md describes. A probability applies to each
+ * The simulated provider's limits and faults, which docs/local-cluster.md describes. A probability applies to each
  * request, except those of a decline and of the events of a settlement, which apply to each payout.
  */
 public record ProviderSettings(

@@ -42,7 +42,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The adapter for the HTTP provider API of docs/bank-provider.md. */
+/** The adapter for the HTTP provider API of docs/adapters.md. */
 public final class HttpBankProvider implements BankProvider {
     private static final long READ_TIMEOUT_MS = 7_000;
     private static final int MAX_LOG_PAGE_SIZE = 10_000;
