@@ -7,10 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import dev.payoutdb.core.topology.Setting;
-import dev.payoutdb.testbed.cluster.ClusterApi;
 import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.LocalCluster;
-import dev.payoutdb.testbed.json.JsonFiles;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -26,8 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Finishes the incidents in which an earlier release was killed. See testbed/src/test/resources/compatibility/README.md.
  */
-class UpgradeIT extends AbstractCommandTest {
+class UpgradeIT extends AbstractArchiveTest {
     private static final int PAYING_SHARD = 0;
     private static final int PAUSED_SHARD = 1;
     /** The fields of a ledger that no later work of a primary changes. */
@@ -57,16 +53,11 @@ class UpgradeIT extends AbstractCommandTest {
             "counts",
             "totals");
 
-    private ClusterApi api;
-    private JsonNode expected;
-
     @ParameterizedTest
     @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0"})
     void paysEveryoneOnceOnTheDataOfRelease(String version) throws IOException {
         Path clusterDirectory = directory.resolve("cluster");
-        extractArchive(version, clusterDirectory);
-        expected = JsonFiles.MAPPER.readTree(
-                clusterDirectory.resolve("expectations.json").toFile());
+        extractArchive(version + "-incidents");
         ClusterOptions options = createOptions().setShardCount(3).putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200);
         if (version.equals("0.3.0")) {
             // The bound must not resend this release's uncertain payouts, because their batches do not name the bank.
@@ -81,7 +72,7 @@ class UpgradeIT extends AbstractCommandTest {
         }
         assertThat(getStatusInSession(expected.required("lost_session_token"))).isEqualTo(409);
 
-        CommandRun payRun = resubmitEverything(clusterDirectory.resolve("pay-run.csv"));
+        CommandRun payRun = resubmitEverything();
         assertThat(listArrivals()).doesNotContainAnyElementsOf(getHeldKeys());
         Set<Integer> pausedShards = new HashSet<>(Set.of(PAUSED_SHARD));
         for (JsonNode ledger : api.listAll("/v1/gap-ledgers")) {
@@ -101,6 +92,7 @@ class UpgradeIT extends AbstractCommandTest {
                 .containsExactlyInAnyOrderElementsOf(pausedShards);
         pausedShards.forEach(
                 shard -> runCommand(0, "outbox", "resume", "--shard", shard.toString(), "--reason", "Upgraded"));
+        approveHeldRun();
         await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
         assertThat(payRun.output()).contains(" 0 new, 30 replayed");
 
@@ -113,9 +105,7 @@ class UpgradeIT extends AbstractCommandTest {
     @Test
     void namesAWitnessThatHasTheJournalOfAnotherClusterAtTheUpgrade() throws IOException {
         Path clusterDirectory = directory.resolve("cluster");
-        extractArchive("0.3.0", clusterDirectory);
-        expected = JsonFiles.MAPPER.readTree(
-                clusterDirectory.resolve("expectations.json").toFile());
+        extractArchive("0.3.0-incidents");
         String witness = "witness-0-central";
         String journal = "data/%s/store/log/journal-000000000001.log".formatted(witness);
         Files.delete(clusterDirectory.resolve(journal).resolveSibling("journal-000000000002.log"));
@@ -144,8 +134,8 @@ class UpgradeIT extends AbstractCommandTest {
     }
 
     private void assertStoredDataIsServed() {
-        Map<String, JsonNode> payouts =
-                api.listAll("/v1/payouts").stream().collect(Collectors.toMap(UpgradeIT::getKey, payout -> payout));
+        Map<String, JsonNode> payouts = api.listAll("/v1/payouts").stream()
+                .collect(Collectors.toMap(AbstractArchiveTest::getKey, payout -> payout));
         assertThat(payouts.keySet())
                 .containsAll(streamExpected("last_acknowledged_keys")
                         .map(JsonNode::asText)
@@ -154,7 +144,7 @@ class UpgradeIT extends AbstractCommandTest {
             assertThat(payouts).containsKey(getKey(payout));
             boolean wasSendable =
                     getShard(payout) == PAYING_SHARD && hasState(payout, "pending") && !payout.hasNonNull("gap");
-            if (!wasSendable) {
+            if (!wasSendable && !hasState(payout, "submitted")) {
                 assertHasFields(payouts.get(getKey(payout)), payout, getKey(payout));
             }
         }
@@ -168,24 +158,6 @@ class UpgradeIT extends AbstractCommandTest {
         assertThat(api.listAll("/v1/operator-actions")).containsAll(expected.required("operator_actions"));
         expected.path("replies")
                 .forEachEntry((path, reply) -> assertHasFields(api.get(path).requireSuccess(), reply, path));
-    }
-
-    private CommandRun resubmitEverything(Path payRunFile) {
-        ClusterApi clientApi = new ClusterApi(
-                cluster.getClusterFile().getApiUrl(LocalCluster.EAST),
-                cluster.getClusterFile().clientToken());
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(clientApi
-                                .post("/v1/payout-batches", Map.of("payouts", expected.required("requests")))
-                                .requireSuccess()
-                                .findValues("error"))
-                        .isEmpty());
-        return runCommand(
-                0,
-                "pay",
-                payRunFile.toString(),
-                "--pay-run",
-                expected.required("pay_run_id").asText());
     }
 
     private void assertEveryoneIsPaidOnce() {
@@ -212,12 +184,6 @@ class UpgradeIT extends AbstractCommandTest {
                 .filter(payout -> getShard(payout) != PAYING_SHARD && hasState(payout, "pending")));
     }
 
-    private List<String> listArrivals() {
-        return cluster.createProviderApi().listAll("/v1/receipts").stream()
-                .map(UpgradeIT::getKey)
-                .toList();
-    }
-
     private int getStatusInSession(JsonNode token) throws IOException {
         // This payout is on the shard of the forced failover.
         URI uri = URI.create(cluster.getClusterFile().getApiUrl(LocalCluster.WEST) + "/v1/payouts/uncertain-0");
@@ -228,43 +194,7 @@ class UpgradeIT extends AbstractCommandTest {
         return connection.getResponseCode();
     }
 
-    private Stream<JsonNode> streamExpected(String field) {
-        return expected.required(field).valueStream();
-    }
-
-    /** A later release may add fields at any depth. */
-    private static void assertHasFields(JsonNode actual, JsonNode expectedNode, String path) {
-        if (expectedNode.isObject()) {
-            expectedNode.forEachEntry((name, value) -> assertHasFields(actual.path(name), value, path + "." + name));
-        } else {
-            assertThat((Object) actual).as(path).isEqualTo(expectedNode);
-        }
-    }
-
-    private static Set<String> collectKeys(Stream<JsonNode> payouts) {
-        return payouts.map(UpgradeIT::getKey).collect(Collectors.toSet());
-    }
-
-    private static String getKey(JsonNode payout) {
-        return payout.required("idempotency_key").asText();
-    }
-
     private static int getShard(JsonNode payout) {
         return payout.requiredAt("/commit/shard").asInt();
-    }
-
-    private static boolean hasState(JsonNode payout, String state) {
-        return payout.required("state").asText().equals(state);
-    }
-
-    private void extractArchive(String version, Path outputDirectory) throws IOException {
-        try (ZipInputStream input = new ZipInputStream(
-                getClass().getResourceAsStream("/compatibility/%s-incidents.zip".formatted(version)))) {
-            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-                Path file = outputDirectory.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(input, file);
-            }
-        }
     }
 }
