@@ -48,7 +48,7 @@ public final class Demo {
         if (!runScenes(options, List.of(Scenes::destroyPrimary, Scenes::pausePrimary, Scenes::destroyRegion), output)) {
             return false;
         }
-        output.printHeading("Starting a cluster of 1 shard whose remote witnesses get only the evidence");
+        output.printHeading("Starting a cluster of 1 shard whose remote witnesses get only the metadata");
         return runScenes(evidenceOnlyOptions, List.of(Scenes::destroyRegionWithAllBodies), output);
     }
 
