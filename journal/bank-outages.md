@@ -128,7 +128,14 @@ A model that tested this then showed one of those gaps on a real cluster: 429s f
 | **Commit every sign of an outage when it changes: failing submissions, refusals, and a gateway's unrefuted failure. Count an unavailability that is under way at a promotion as 2.25 s longer.** | A successor continues each as if it had seen it. A bank that throttles now and then costs at most four small records a second. |
 
 The larger gap was one that no script had shown. A successor took a long outage of submissions to have ended at its promotion, and sent one lag bound later, even if the outage had gone on until a moment before.
-A successor whose wall clock is behind still counts an outage as shorter by that difference, which matters only within its first 5 s.
+
+A successor whose wall clock was behind still counted an outage as shorter by that difference. With a clock 60 s behind, four new cases of `BankOutageTest` paid twice.
+
+| Option | Result |
+|---|---|
+| Take every inherited sign for a long outage | Rejected above. |
+| Bound a sign's age by when the follower last knew that it had the whole log | Not built. It is exact, but after stalled replication one dead gateway would hold the backlog for a lag bound. |
+| **Follow the old primary's clock by the timestamps of its chunks, and use the later of the two clocks** | It needs no record, and errs by the shortest replication delay. A node that has applied no chunk since its start still has only its own clock. |
 
 ### A single refusal
 
@@ -164,3 +171,11 @@ with the remaining time. A failover with a healthy bank has no wait.
 After its own read, a shard waits up to 15 s for the others', because only they can attribute a payment that names another `account_id`.
 
 Only a submission shows that an outage of submissions has ended. So each shard shows one payout as `uncertain` for a lag bound, reads the log, and then sends it as a trial. Do not resolve that payout or deliver it.
+### A late answer
+
+A reviewing model suspected that a lookup's receipts count as an acceptance after a refusal. They do not: a lookup closes no batch, and only a gateway's report of its own request does. But an acceptance was dated by its answer.
+A 429 comes back at once, so the answers to earlier requests arrive after the first refusal of any outage. If that refusal was a payroll's last request, its payouts stayed `pending`, and a manual delivery was paid twice in three of three seeds.
+Our first test passed, because the simulated bank also throttled the reads, which made an outage of their own.
+
+An acceptance is now dated by when its request was sent: a pull states that age, and a node notes when it applied each batch. It counts for a refusal only if it was sent later, and it ends an outage of refused or lost requests only if it was sent after the first of them.
+Before an outage is established, any answer still restarts the 5 s. Otherwise a bank with a latency of 6 s that throttles now and then would be in a permanent outage.

@@ -106,6 +106,7 @@ final class BatchSender {
     private int consecutiveUnwrittenCount;
     private Receipt lastAnsweredReceipt = Receipt.getDefaultInstance();
     private long lastAnsweredSentAtMs;
+    private long newestAnsweredSentAtMs = Long.MIN_VALUE;
     private long answerCount;
     private long lastAnswerAtMs;
 
@@ -161,6 +162,11 @@ final class BatchSender {
 
     String getLastAnsweredKey() {
         return lastAnsweredReceipt.getIdempotencyKey();
+    }
+
+    /** Returns the time since the newest answered request was sent, or 0 without one. */
+    long getAnsweredRequestAgeMs(long nowMs) {
+        return answerCount == 0 ? 0 : Math.max(0, nowMs - newestAnsweredSentAtMs);
     }
 
     /** Returns a receipt of the last answered request, if that was sent after the monotonic {@code timeMs}. */
@@ -331,6 +337,7 @@ final class BatchSender {
                     breaker.recordAnswer(request.admission());
                     lastAnsweredReceipt = receipts.getLast();
                     lastAnsweredSentAtMs = request.sentAtMs();
+                    newestAnsweredSentAtMs = Math.max(newestAnsweredSentAtMs, request.sentAtMs());
                     marks.recordAnswer(
                             receipts,
                             environment.loop().currentTimeMillis() - (lastAnswerAtMs - request.sentAtMs()),

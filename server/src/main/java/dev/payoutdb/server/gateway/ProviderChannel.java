@@ -164,6 +164,7 @@ final class ProviderChannel {
                             .setImpaired(health.isImpaired() || sender.isProviderSilent(nowMs))
                             .setSaturated(saturation.isSaturated())
                             .setControlKey(sender.getLastAnsweredKey())
+                            .setAcceptedRequestAgeMs(sender.getAnsweredRequestAgeMs(nowMs))
                             .setFalseRefusalVersion(falseRefusalVersion)
                             .setBankAvailability(describeAvailability())
                             .build());

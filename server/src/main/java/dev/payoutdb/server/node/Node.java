@@ -33,6 +33,7 @@ import dev.payoutdb.server.node.shard.ForkDetector;
 import dev.payoutdb.server.node.shard.HistoryGuard;
 import dev.payoutdb.server.node.shard.LoadCounter;
 import dev.payoutdb.server.node.shard.ObserverTable;
+import dev.payoutdb.server.node.shard.OutageSignClock;
 import dev.payoutdb.server.node.shard.ProgressSamples;
 import dev.payoutdb.server.node.shard.RefusalTimes;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -106,7 +107,8 @@ public final class Node implements ReadHost, FailureDetector.Host {
                 new ObserverTable(environment),
                 new LoadCounter(),
                 new ProgressSamples(),
-                RefusalTimes.observeState(stateMachine.getState(), environment.loop()::monotonicMillis));
+                RefusalTimes.observeState(stateMachine.getState(), environment.loop()::monotonicMillis),
+                OutageSignClock.observeState(stateMachine.getState(), environment.loop()::monotonicMillis));
         nodeScope = context.createScope();
         roleScope = context.createScope();
         snapshotLoader = new SnapshotLoader(context, nodeScope, store);

@@ -139,7 +139,7 @@ final class BankConnection implements BankProvider {
             bank.recordFalseRefusal();
             bank.acceptRequest(payouts, heldRefusal.holdMs(), _ -> {});
             replyAfter(2 * drawOneWayMs(), onResult, heldRefusal.reply());
-        } else if (random.drawChance(faults.throttleProbability())) {
+        } else if (random.drawChance(faults.throttleProbability()) || bank.throttlesSubmissions()) {
             world.trace().countPath("bank.throttled");
             bank.refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
@@ -182,7 +182,7 @@ final class BankConnection implements BankProvider {
                             : new SubmitResult.Rejected("HTTP 422", true));
         } else {
             replyAfter(
-                    drawOneWayMs(),
+                    drawOneWayMs() + bank.takeAnswerDelayMs(),
                     onResult,
                     new SubmitResult.Answered(
                             receipts.stream().map(bank::createAnswer).toList()));

@@ -84,7 +84,9 @@ public final class SimulatedBank {
     private boolean isRoutedToSandbox;
     private boolean disturbsProbes;
     private boolean isHanging;
+    private boolean throttlesSubmissions;
     private long logRetryAfterMs;
+    private long nextAnswerDelayMs;
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
 
@@ -492,6 +494,17 @@ public final class SimulatedBank {
         return refusal;
     }
 
+    /** Delays the answer to the next accepted request by {@code delayMs}, so that later answers overtake it. */
+    public void delayNextAnswer(long delayMs) {
+        nextAnswerDelayMs = delayMs;
+    }
+
+    long takeAnswerDelayMs() {
+        long delayMs = nextAnswerDelayMs;
+        nextAnswerDelayMs = 0;
+        return delayMs;
+    }
+
     void recordFalseRefusal() {
         firstFalseRefusalAtNanos =
                 Math.min(firstFalseRefusalAtNanos, world.scheduler().getNowNanos());
@@ -659,7 +672,17 @@ public final class SimulatedBank {
         return logRetryAfterMs;
     }
 
+    /** Answers every submission, and no other request, with 429. */
+    public void throttleSubmissions() {
+        throttlesSubmissions = true;
+    }
+
+    boolean throttlesSubmissions() {
+        return throttlesSubmissions;
+    }
+
     public void clearFaults() {
+        throttlesSubmissions = false;
         isHanging = false;
         logRetryAfterMs = 0;
         faults = BankFaults.NONE;

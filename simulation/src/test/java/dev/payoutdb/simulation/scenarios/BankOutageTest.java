@@ -157,6 +157,42 @@ class BankOutageTest extends Scenario {
         assertPaidByTheManualReceipts();
     }
 
+    private void setFollowersClocksBack() {
+        cluster.getNodes(0).stream()
+                .filter(node -> !node.equals(firstPrimary))
+                .forEach(node -> node.getLoop().stepWallClock(-60_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsAnInheritedOutageInFullAlthoughTheSuccessorsClockIsBehind(boolean stallsReplication) {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        setFollowersClocksBack();
+        cluster.runFor(1_000);
+        if (stallsReplication) {
+            stallReplication();
+        }
+        runOutage(4_500);
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(2_000);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsAnInheritedOutageOfSubmissionsInFullAlthoughTheSuccessorsClockIsBehind(boolean areRefused) {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        setFollowersClocksBack();
+
+        failOverInAnOutageOfSubmissions(areRefused, 4_000);
+
+        assertPaidByTheManualReceipts();
+    }
+
     @SeededTest
     void waitsAfterAnOutageWhoseStartOnlyTheEarlierPrimarySaw(long seed) {
         startWithRareReads(seed, LAG_BOUND_MS);
@@ -174,6 +210,13 @@ class BankOutageTest extends Scenario {
     @CsvSource({"true, 4000", "false, 4000", "true, 12000", "false, 12000"})
     void continuesAnOutageOfSubmissionsAfterAFailover(boolean areRefused, long failoverAtMs) {
         startWithRareReads(SEED, LAG_BOUND_MS);
+
+        failOverInAnOutageOfSubmissions(areRefused, failoverAtMs);
+
+        assertPaidByTheManualReceipts();
+    }
+
+    private void failOverInAnOutageOfSubmissions(boolean areRefused, long failoverAtMs) {
         bank.setFaults(areRefused ? BankFaults.createRefusals(1, 0, 0) : BankFaults.createLostRequests());
         writePayoutsFor(failoverAtMs);
         awaitPromotionAfter(firstPrimary::crash);
@@ -182,11 +225,8 @@ class BankOutageTest extends Scenario {
         writeRequests();
         cluster.runFor(failoverAtMs - 4_000);
         payManually(LAG_BOUND_MS);
-
         bank.clearFaults();
-
         cluster.runFor(2 * LAG_BOUND_MS);
-        assertPaidByTheManualReceipts();
     }
 
     private void writePayoutsFor(long durationMs) {
@@ -588,6 +628,60 @@ class BankOutageTest extends Scenario {
             awaitState(writePayout(), PayoutState.PAID);
         }
 
+        assertPaidOnce();
+    }
+
+    /** Has the bank accept a request, whose answer arrives after {@code answerDelayMs}. */
+    private void acceptWithDelayedAnswer(long answerDelayMs) {
+        bank.delayNextAnswer(answerDelayMs);
+        awaitReceipts(List.of(writePayout()));
+    }
+
+    /** Delivers those of {@link #requests} that the runbook permits, and ends the outage. */
+    private void payPendingManuallyAndEndOutage() {
+        requests = requests.stream()
+                .filter(request -> readPayout(request.getIdempotencyKey()).getState() == PayoutState.PENDING)
+                .toList();
+        payManually(LAG_BOUND_MS);
+        bank.clearFaults();
+    }
+
+    @SeededTest
+    void takesNoEarlierRequestsAnswerForAnAcceptanceAfterARefusal(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        acceptWithDelayedAnswer(1_500);
+        bank.throttleSubmissions();
+        PayoutRequest refused = createRequest();
+        requests = List.of(refused);
+        write(createSession(), refused);
+        cluster.runFor(LAG_BOUND_MS - 2_000);
+
+        payPendingManuallyAndEndOutage();
+
+        assertPaidOnce();
+        assertThat(requests).isEmpty();
+        awaitState(refused.getIdempotencyKey(), PayoutState.PAID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesNoEarlierRequestsAnswerForTheEndOfAnOutageOfSubmissions(boolean areRefused) {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        acceptWithDelayedAnswer(2 * OUTAGE_MS);
+        if (areRefused) {
+            bank.throttleSubmissions();
+        } else {
+            bank.setFaults(BankFaults.createLostRequests());
+        }
+        writePayoutsFor(OUTAGE_MS);
+        cluster.runFor(OUTAGE_MS);
+        writeRequests();
+        cluster.runFor(LAG_BOUND_MS - 3_000);
+
+        payPendingManuallyAndEndOutage();
+
+        assertThat(requests).isNotEmpty();
+        cluster.runFor(2 * LAG_BOUND_MS);
         assertPaidOnce();
     }
 

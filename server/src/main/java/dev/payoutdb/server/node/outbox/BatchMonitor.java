@@ -232,7 +232,7 @@ public final class BatchMonitor {
                                     ? Disposition.ABANDONED
                                     : Disposition.CLOSED);
             if (status.getState() == PullStatus.State.WRITTEN) {
-                sizeLimit.recordRequest(status.getReceiptsCount() > 0);
+                sizeLimit.recordRequest(position, status.getReceiptsCount() > 0);
             }
             List<String> accountIds = addReceipts(state, batch, status, outcome);
             if (onFenced != null && outcome.getDisposition() == Disposition.CLOSED) {

@@ -12,6 +12,7 @@ public final class BatchSizeLimit {
 
     private int maxPayouts = MAX_BATCH_PAYOUTS;
     private int consecutiveFailureCount;
+    private long firstFailedPosition;
     private long nextProbeAtMs = Long.MIN_VALUE;
 
     int getMaxPayouts() {
@@ -38,13 +39,14 @@ public final class BatchSizeLimit {
         return isDue;
     }
 
-    /** Records the end of a batch's request. */
-    void recordRequest(boolean hasReceipts) {
-        if (hasReceipts) {
+    /** Records the end of the request of the batch at {@code position}. The late answer to an earlier batch ends no failures. */
+    void recordRequest(long position, boolean hasReceipts) {
+        if (!hasReceipts) {
+            firstFailedPosition = consecutiveFailureCount++ == 0 ? position : firstFailedPosition;
+            maxPayouts = isFailing() ? 1 : maxPayouts;
+        } else if (!isFailing() || position > firstFailedPosition) {
             consecutiveFailureCount = 0;
             maxPayouts = Math.min(MAX_BATCH_PAYOUTS, maxPayouts * RECOVERY_FACTOR);
-        } else if (++consecutiveFailureCount >= MAX_CONSECUTIVE_FAILURES) {
-            maxPayouts = 1;
         }
     }
 }

@@ -198,9 +198,13 @@ public final class OutageGuard {
         return firstRefusalAtMs <= lastRefusalAtMs - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
     }
 
-    /** Records that the bank has accepted a request of any shard. */
-    void recordAcceptance() {
+    /** Records that the bank has accepted a request of any shard, which was sent at the monotonic {@code sentAtMs}. */
+    void recordAcceptance(long sentAtMs) {
         if (areAllSubmissionsRefused()) {
+            if (sentAtMs <= firstRefusalAtMs) {
+                // The request preceded the outage, so its late answer does not show the end.
+                return;
+            }
             outages.requireReadAfter(context.getMonotonicMs() + getBounds().lagBoundMs());
         }
         firstRefusalAtMs = ABSENT_MS;

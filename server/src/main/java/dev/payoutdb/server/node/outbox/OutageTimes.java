@@ -12,7 +12,7 @@ record OutageTimes(
         long unansweredSinceMs) {
     static final long ABSENT_MS = Long.MAX_VALUE;
 
-    /** Converts the {@code signs} of an earlier primary. A clock that is behind its clock moves no time into the future. */
+    /** Converts the {@code signs} of an earlier primary. Their age is taken from that primary's clock if this node's is behind. */
     static OutageTimes fromSigns(OutageSigns signs, ShardContext context) {
         return new OutageTimes(
                 toMonotonicMs(signs.getUnavailableSinceMs(), context),
@@ -33,9 +33,8 @@ record OutageTimes(
     }
 
     private static long toMonotonicMs(long wallClockMs, ShardContext context) {
-        return wallClockMs == 0
-                ? ABSENT_MS
-                : context.getMonotonicMs() - Math.max(1, context.getWallClockMs() - wallClockMs);
+        long nowMs = Math.max(context.getWallClockMs(), context.outageSignClock().estimateWallClockMs());
+        return wallClockMs == 0 ? ABSENT_MS : context.getMonotonicMs() - Math.max(1, nowMs - wallClockMs);
     }
 
     private static long toWallClockMs(long monotonicMs, ShardContext context) {

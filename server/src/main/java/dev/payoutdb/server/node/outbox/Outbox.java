@@ -172,17 +172,17 @@ public final class Outbox implements StateListener {
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {
         outageGuard.recordSubmissions(sizeLimit.isFailing());
         if (outcome.getReceiptsCount() > 0) {
-            recordAcceptance();
+            recordAcceptance(context.refusalTimes().getAcceptedSentAtMs());
             if (isIsolated(batch.getIdempotencyKeysList())) {
                 rejections.recordAcceptedIsolatedBatch();
             }
         }
     }
 
-    private void recordAcceptance() {
-        refusals.recordAcceptance();
+    private void recordAcceptance(long sentAtMs) {
+        refusals.recordAcceptance(sentAtMs);
         rejections.recordAcceptance();
-        outageGuard.recordAcceptance();
+        outageGuard.recordAcceptance(sentAtMs);
     }
 
     private boolean isIsolated(List<String> members) {

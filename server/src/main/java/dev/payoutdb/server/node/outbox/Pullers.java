@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class Pullers {
     private static final long SENDING_MS = 2_000;
 
     private final ShardContext context;
-    private final Runnable onAcceptance;
+    private final LongConsumer onAcceptance;
 
     /** By incarnation. Old ones stay, so that a delayed duplicate of a pull is never used again. */
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
@@ -33,8 +34,8 @@ final class Pullers {
     /** The pullers that had precedence at the last pull, in its order. */
     private List<Puller> ranked = List.of();
 
-    /** {@code onAcceptance} runs when a pull shows that the provider has accepted a further request, of any shard. */
-    Pullers(ShardContext context, Runnable onAcceptance) {
+    /** When a pull shows that the provider has accepted a further request, of any shard, {@code onAcceptance} gets its monotonic send time. */
+    Pullers(ShardContext context, LongConsumer onAcceptance) {
         this.onAcceptance = onAcceptance;
         this.context = context;
     }
@@ -57,7 +58,7 @@ final class Pullers {
         }
         if (!pull.getControlKey().isEmpty() && !pull.getControlKey().equals(puller.controlKey)) {
             if (puller.getHighestSequence() > 0) {
-                onAcceptance.run();
+                onAcceptance.accept(context.getMonotonicMs() - pull.getAcceptedRequestAgeMs());
             }
             puller.controlKey = pull.getControlKey();
             puller.controlKeyChangedAtMs = context.getMonotonicMs();

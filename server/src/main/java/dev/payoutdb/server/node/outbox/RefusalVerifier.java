@@ -219,8 +219,8 @@ final class RefusalVerifier {
     }
 
     /**
-     * A refusal may belong to an outage, in which someone delivers pending payouts by other means. So its wait counts from the next
-     * acceptance, or else from when its payouts are shown as uncertain.
+     * A refusal may belong to an outage, in which someone delivers pending payouts by other means. So its wait counts from the
+     * acceptance of a later request, or else from when its payouts are shown as uncertain.
      */
     private void observeOutage(Check check) {
         if (check.isWaitFinal || check.wasVerified || check.stored.getRefusal().getConcernsContent()) {
@@ -228,7 +228,7 @@ final class RefusalVerifier {
         }
         long nowMs = context.getMonotonicMs();
         long outageAtMs = check.observedAtMs + context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
-        if (context.refusalTimes().hasAcceptanceAfter(check.observedAtMs)) {
+        if (context.refusalTimes().getAcceptedSentAtMs() > check.observedAtMs) {
             check.isWaitFinal = true;
             check.waitSinceMs = Math.min(nowMs, outageAtMs);
         } else if (nowMs >= outageAtMs) {
@@ -238,8 +238,8 @@ final class RefusalVerifier {
         }
     }
 
-    void recordAcceptance() {
-        context.refusalTimes().recordAcceptance();
+    void recordAcceptance(long sentAtMs) {
+        context.refusalTimes().recordAcceptance(sentAtMs);
         acceptancePosition = commitLog.getEndPosition();
         refusedSinceMs = Long.MAX_VALUE;
     }
@@ -252,14 +252,14 @@ final class RefusalVerifier {
         appendOutcome(BatchOutcome.newBuilder()
                 .setBatchPosition(position)
                 .setDisposition(Disposition.REFUSED)
-                .setRefusal(reported.getConcernsContent() ? recordRejection(batch, reported) : reported));
+                .setRefusal(reported.getConcernsContent() ? recordRejection(position, batch, reported) : reported));
     }
 
-    private Refusal recordRejection(OutboxBatch batch, Refusal refusal) {
+    private Refusal recordRejection(long position, OutboxBatch batch, Refusal refusal) {
         StoredPayoutOrBuilder first = state.getPayoutView(batch.getIdempotencyKeys(0));
         if (!first.hasIsolation() && areRefusalsTrusted()) {
             // Otherwise a rejected pay run would pass a reduced limit one payout at a time.
-            sizeLimit.recordRequest(true);
+            sizeLimit.recordRequest(position, true);
         }
         return refusal.toBuilder()
                 .setIsolation(rejections.recordRejection(batch.getIdempotencyKeysCount(), refusal))
@@ -446,7 +446,7 @@ final class RefusalVerifier {
     private void closeBatch(Check check) {
         check.closed = true;
         if (!areRefusalsTrusted()) {
-            sizeLimit.recordRequest(false);
+            sizeLimit.recordRequest(check.position, false);
         }
         appendOutcome(BatchOutcome.newBuilder()
                 .setBatchPosition(check.position)

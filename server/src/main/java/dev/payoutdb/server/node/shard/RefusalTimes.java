@@ -12,13 +12,14 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Notes when this node saw each refusal of the bank, and its last acceptance, in any role. A refusal precedes that time whatever the
- * wall clocks say, so a new primary continues its predecessor's wait. All times are monotonic. See journal/refused-requests.md.
+ * Notes when this node saw each refusal of the bank, and when the newest accepted request was sent, in any role. A refusal precedes
+ * that time whatever the wall clocks say, so a new primary continues its predecessor's wait. All times are monotonic. See journal/refused-requests.md.
  */
 public final class RefusalTimes implements StateListener {
     private final LongSupplier monotonicClock;
     private final Map<Long, Long> seenAtMsByBatchPosition = new HashMap<>();
-    private long acceptedAtMs = ShardContext.NEVER_MS;
+    private final Map<Long, Long> openedAtMsByBatchPosition = new HashMap<>();
+    private long acceptedSentAtMs = ShardContext.NEVER_MS;
 
     private RefusalTimes(LongSupplier monotonicClock) {
         this.monotonicClock = monotonicClock;
@@ -35,13 +36,19 @@ public final class RefusalTimes implements StateListener {
         return seenAtMsByBatchPosition.getOrDefault(position, monotonicClock.getAsLong());
     }
 
-    /** Records that the bank has accepted a request of any shard. */
-    public void recordAcceptance() {
-        acceptedAtMs = monotonicClock.getAsLong();
+    /** Records that the bank has accepted a request of any shard, which was sent at {@code sentAtMs}. */
+    public void recordAcceptance(long sentAtMs) {
+        acceptedSentAtMs = Math.max(acceptedSentAtMs, sentAtMs);
     }
 
-    public boolean hasAcceptanceAfter(long timeMs) {
-        return acceptedAtMs > timeMs;
+    /** Returns when the newest accepted request was sent. An answer can arrive long after later requests were refused. */
+    public long getAcceptedSentAtMs() {
+        return acceptedSentAtMs;
+    }
+
+    @Override
+    public void onBatchOpened(long position) {
+        openedAtMsByBatchPosition.put(position, monotonicClock.getAsLong());
     }
 
     @Override
@@ -53,16 +60,16 @@ public final class RefusalTimes implements StateListener {
 
     @Override
     public void onBatchClosed(OutboxBatch batch, BatchOutcome outcome, List<PayoutRow> answered, long position) {
-        if (!seenAtMsByBatchPosition.isEmpty()) {
-            seenAtMsByBatchPosition.remove(outcome.getBatchPosition());
-            if (outcome.getReceiptsCount() > 0) {
-                recordAcceptance();
-            }
+        seenAtMsByBatchPosition.remove(outcome.getBatchPosition());
+        Long openedAtMs = openedAtMsByBatchPosition.remove(outcome.getBatchPosition());
+        if (openedAtMs != null && outcome.getReceiptsCount() > 0) {
+            recordAcceptance(openedAtMs);
         }
     }
 
     @Override
     public void onReload() {
         seenAtMsByBatchPosition.clear();
+        openedAtMsByBatchPosition.clear();
     }
 }

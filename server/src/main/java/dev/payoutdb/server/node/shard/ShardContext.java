@@ -32,7 +32,8 @@ public record ShardContext(
         ObserverTable observers,
         LoadCounter loadCounter,
         ProgressSamples progress,
-        RefusalTimes refusalTimes) {
+        RefusalTimes refusalTimes,
+        OutageSignClock outageSignClock) {
 
     /** A time on the monotonic clock that lies before every timeout, and does not overflow in a subtraction. */
     public static final long NEVER_MS = Long.MIN_VALUE / 2;

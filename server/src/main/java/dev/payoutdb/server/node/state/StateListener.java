@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.state;
 
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.OutboxBatch;
 import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.server.node.state.payout.PayoutRow;
@@ -8,6 +9,12 @@ import java.util.List;
 
 /** Observes changes of the applied state. */
 public interface StateListener {
+    /** All records of {@code chunk} are applied. Only the state's header may be read. */
+    default void onChunkApplied(LogChunk chunk) {}
+
+    /** The record at {@code position} opened a batch. */
+    default void onBatchOpened(long position) {}
+
     /** The open batch at {@code position} was refused, or became overdue. */
     default void onBatchUpdated(long position, StoredBatch batch) {}
 

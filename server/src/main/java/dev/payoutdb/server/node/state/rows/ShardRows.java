@@ -2,6 +2,7 @@ package dev.payoutdb.server.node.state.rows;
 
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.HoldRelease;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.StateHeader;
@@ -90,7 +91,7 @@ public interface ShardRows {
     long sumWholeRange(Ledger ledger, long afterPosition, int rowLimit);
 
     /** Ends a chunk. The caller must hold no mutable row. */
-    void finishChunk();
+    void finishChunk(LogChunk chunk);
 
     /**
      * Calls {@code action} with the present row and the index of each of {@code idempotencyKeys}, in order. It is faster than single

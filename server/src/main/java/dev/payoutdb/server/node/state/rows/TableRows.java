@@ -8,6 +8,7 @@ import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.BatchOutcome;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.HoldRelease;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -163,8 +164,9 @@ public final class TableRows implements ShardRows {
     }
 
     @Override
-    public void finishChunk() {
+    public void finishChunk(LogChunk chunk) {
         packFinishedRows();
+        state.getListeners().forEach(listener -> listener.onChunkApplied(chunk));
     }
 
     private void packFinishedRows() {
@@ -343,6 +345,7 @@ public final class TableRows implements ShardRows {
     public void insertBatch(long position, StoredBatch batch) {
         state.openBatches.put(position, batch);
         state.tables.batches.insert(position, batch);
+        state.getListeners().forEach(listener -> listener.onBatchOpened(position));
     }
 
     @Override

@@ -89,7 +89,7 @@ public final class RecordApplier {
                 return false;
             }
         }
-        rows.finishChunk();
+        rows.finishChunk(chunk);
         if (header.hasRestoredFrom()) {
             header.clearRestoredFrom();
         }
