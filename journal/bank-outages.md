@@ -151,6 +151,15 @@ We had rejected this, because every throttled end of a payroll would raise the c
 The first version still counted the wait from the refusal, because 5 s of being pending is only a short outage. On a real cluster it paid 21 of 39 manual deliveries twice: the bank had refused another shard for much longer.
 The wait now counts from the next acceptance, or from when the payouts become uncertain, which adds at most 5 s.
 
+### A late answer
+
+A reviewing model suspected that a lookup's receipts count as an acceptance after a refusal. They do not: a lookup closes no batch, and only a gateway's report of its own request does. But an acceptance was dated by its answer.
+A 429 comes back at once, so the answers to earlier requests arrive after the first refusal of any outage. If that refusal was a payroll's last request, its payouts stayed `pending`, and a manual delivery was paid twice in three of three seeds.
+Our first test passed, because the simulated bank also throttled the reads, which made an outage of their own.
+
+An acceptance is now dated by when its request was sent: a pull states that age, and a node notes when it applied each batch. It counts for a refusal only if it was sent later, and it ends an outage of refused or lost requests only if it was sent after the first of them.
+Before an outage is established, any answer still restarts the 5 s. Otherwise a bank with a latency of 6 s that throttles now and then would be in a permanent outage.
+
 ## Details moved from the manual
 
 The manual had these details until it was shortened for 0.7.0.
@@ -171,11 +180,3 @@ with the remaining time. A failover with a healthy bank has no wait.
 After its own read, a shard waits up to 15 s for the others', because only they can attribute a payment that names another `account_id`.
 
 Only a submission shows that an outage of submissions has ended. So each shard shows one payout as `uncertain` for a lag bound, reads the log, and then sends it as a trial. Do not resolve that payout or deliver it.
-### A late answer
-
-A reviewing model suspected that a lookup's receipts count as an acceptance after a refusal. They do not: a lookup closes no batch, and only a gateway's report of its own request does. But an acceptance was dated by its answer.
-A 429 comes back at once, so the answers to earlier requests arrive after the first refusal of any outage. If that refusal was a payroll's last request, its payouts stayed `pending`, and a manual delivery was paid twice in three of three seeds.
-Our first test passed, because the simulated bank also throttled the reads, which made an outage of their own.
-
-An acceptance is now dated by when its request was sent: a pull states that age, and a node notes when it applied each batch. It counts for a refusal only if it was sent later, and it ends an outage of refused or lost requests only if it was sent after the first of them.
-Before an outage is established, any answer still restarts the 5 s. Otherwise a bank with a latency of 6 s that throttles now and then would be in a permanent outage.

@@ -415,7 +415,7 @@ Two further seeds make progress, and pass the final audit's time limits.
 | 4799 | A shard paid about 75 s after a resume, against 60 s. Its bank gave 165 receipts a second, and the gateways fetched the log about ten times. We infer three rounds for each of three shards, from the source. |
 
 We first extended both limits, while a snapshot page or an unread log was observed. A reviewing model showed that this was weaker: any shard's page counted, the extension outlasted its cause, and such rereading had been a fault
-of the product before. The limits are restored. Both seeds are known issues, and still run as expected failures. A change that shifts the draws can make them pass without a fix.
+of the product before. The limits are restored. Both seeds then ran as expected failures until their causes were fixed, that of 4799 in [the reads of the whole log](whole-log-reads.md).
 
 ## Details moved from the manual
 

@@ -1,25 +1,19 @@
 package dev.payoutdb.simulation;
 
-import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.simulation.runtime.Trace;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     private static final int SEED_COUNT =
             Integer.getInteger("simulation.seeds", Boolean.parseBoolean(System.getenv("CI")) ? 5_000 : 300);
     private static final int MAX_FAILURES = 5;
-
-    /** The checks that the seeds of docs/known-issues.md fail. Any other failure of such a seed still counts. */
-    private static final Map<Long, String> KNOWN_FAILURES = Map.of(4799L, "shard-does-not-pay");
 
     /** A change of the harness or the protocol that makes one of these unreachable has weakened the simulation. */
     private static final List<String> REQUIRED_PATHS = List.of(
@@ -72,28 +66,10 @@ class SimulationTest {
         SeedRunner runner = new SeedRunner(_ -> {});
         runner.runSeeds(0, SEED_COUNT, 1, Runtime.getRuntime().availableProcessors(), MAX_FAILURES);
         assertThat(runner.getFailures())
-                .filteredOn(failure -> !isKnownFailure(failure))
                 .map(failure -> "tools/simulate --replay %d: %s"
                         .formatted(failure.seed(), failure.violation().getMessage()))
                 .isEmpty();
         assertThat(runner.getPathSeedCounts().keySet()).containsAll(REQUIRED_PATHS);
-    }
-
-    private static boolean isKnownFailure(Simulation.Outcome outcome) {
-        return outcome.violation() != null
-                && outcome.violation().getCheckName().equals(KNOWN_FAILURES.get(outcome.seed()));
-    }
-
-    @Test
-    @ExpectedToFail(value = "The bank's log is read many times after a pause", withExceptions = AssertionError.class)
-    void paysInTimeAfterAPauseAtASlowBank() {
-        assertSeedPasses(4799);
-    }
-
-    private static void assertSeedPasses(long seed) {
-        Simulation.Outcome outcome = Simulation.runSeed(seed);
-        runSetUp(() -> assertThat(outcome).matches(_ -> outcome.violation() == null || isKnownFailure(outcome)));
-        assertThat(outcome.violation()).isNull();
     }
 
     @ParameterizedTest(name = "seed={0}")

@@ -49,6 +49,9 @@ final class ReceiptLogFollower {
         /** The value of {@link #coveredUntilMs} that another shard waits for. */
         long requestedUntilMs = Long.MIN_VALUE;
 
+        /** The entries that abandoned scans have read since the last complete one. */
+        long discardedEntryCount;
+
         boolean running;
 
         /** The value of {@link #needsFirstRead} at the last check. */
@@ -134,6 +137,7 @@ final class ReceiptLogFollower {
                 subscription.reachedEndAtMs = nowMs;
             }
             subscription.awaitedFirstRead = needsFirstRead(provider);
+            subscription.coveredUntilMs = Math.max(subscription.coveredUntilMs, scans.getWholeScanStartMs(provider));
             boolean isDue = nowMs >= subscription.nextScanAtMs
                     || (subscription.isAwaitedByPeer() && subscription.retryDelayMs == MIN_RETRY_DELAY_MS);
             if (!subscription.running && isDue) {
@@ -206,6 +210,7 @@ final class ReceiptLogFollower {
                     subscription.requestedUntilMs = Long.MIN_VALUE;
                 }
                 subscription.retryDelayMs = MIN_RETRY_DELAY_MS;
+                subscription.discardedEntryCount = 0;
                 subscription.nextScanAtMs = Math.min(
                         nowMs
                                 + (needsFirstRead(provider) && !isPremature
@@ -222,9 +227,28 @@ final class ReceiptLogFollower {
         };
         if (isTailScan) {
             scans.scanTail(provider, onFinished);
+        } else if (!isPeriodic && !scans.trustsStableCursor(provider)) {
+            long entryCount = scans.getStableOffset(provider);
+            scans.scanAllReceipts(provider, page -> tryAbandonScan(subscription, startedAtMs, page, entryCount), onFinished);
         } else {
             scans.scanNewReceipts(provider, isPeriodic, onFinished);
         }
+    }
+
+    /**
+     * Returns whether a scan of the whole log should begin again after {@code page}, because a request for a later read would
+     * otherwise wait for the rest of it and then a second scan. At most half of {@code entryCount} is discarded, so that requests cannot starve it.
+     */
+    private static boolean tryAbandonScan(Subscription subscription, long startedAtMs, ReceiptPage page, long entryCount) {
+        long discardedEntryCount =
+                subscription.discardedEntryCount + page.getLogCursor().getOffset();
+        if (subscription.requestedUntilMs <= startedAtMs
+                || page.getNextCursor().isEmpty()
+                || 2 * discardedEntryCount > entryCount) {
+            return false;
+        }
+        subscription.discardedEntryCount = discardedEntryCount;
+        return true;
     }
 
     /** Returns whether the state has the receipts that another shard asks for in {@code notice}, and otherwise schedules a scan. */

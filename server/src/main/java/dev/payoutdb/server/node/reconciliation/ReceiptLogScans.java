@@ -71,6 +71,9 @@ final class ReceiptLogScans {
     private final KnownReceipts knownReceipts;
     private final Map<String, ProviderLog> logs = new TreeMap<>();
 
+    /** By provider: the monotonic start of the last scan of the whole log whose consequences are applied, whoever asked for it. */
+    private final Map<String, Long> wholeScanStartTimesMs = new TreeMap<>();
+
     /** The providers whose last page stated that they change their entries. */
     private final Set<String> changingProviders = new HashSet<>();
 
@@ -142,6 +145,16 @@ final class ReceiptLogScans {
                 || getLog(provider)
                         .prefix()
                         .takeRescanPermit(stable, context.getMonotonicMs(), context.getWallClockMs());
+    }
+
+    /** Returns the monotonic time up to which scans of the whole log have applied the receipts of {@code provider}. */
+    long getWholeScanStartMs(String provider) {
+        return wholeScanStartTimesMs.getOrDefault(provider, Long.MIN_VALUE);
+    }
+
+    /** Returns a lower bound of the number of entries that a scan of the whole log reads. */
+    long getStableOffset(String provider) {
+        return getStableCursor(provider).getOffset();
     }
 
     boolean hasChangingEntries(String provider) {
@@ -306,6 +319,9 @@ final class ReceiptLogScans {
                 if (isComplete) {
                     knownReceipts.expireFingerprints(ReceiptLag.getBoundMs(context, lastPage));
                     checkStoredReceipts();
+                    if (!isPeriodic && startCursor.equals(ReceiptLogCursor.getDefaultInstance())) {
+                        commitLog.awaitAllApplied(() -> wholeScanStartTimesMs.merge(provider, startedAtMs, Math::max));
+                    }
                     onFinished.accept(Optional.of(lastPage));
                 } else if (mayResume()) {
                     scope.schedule(

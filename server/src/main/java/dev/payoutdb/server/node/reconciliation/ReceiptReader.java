@@ -38,6 +38,9 @@ final class ReceiptReader {
     private static final int MAX_ATTEMPTS_PER_PAGE = 3;
     private static final int SLICE_RECEIPTS = 4_000;
 
+    /** After this long without a failed read, a shard returns to the first gateway, which the other shards use. */
+    private static final long GATEWAY_RESET_DELAY_MS = 2_000;
+
     /** The unprocessed pages of a store, compressed. Reading ahead keeps the round trips from adding to the processing time. */
     private static final int MAX_QUEUED_STORE_BYTES = 8 << 20;
 
@@ -79,6 +82,7 @@ final class ReceiptReader {
     private final Predicate<String> isPulling;
     private final Predicate<String> isSending;
     private int failureCount;
+    private long lastFailureAtMs = ShardContext.NEVER_MS;
 
     /** The last record that the processing of receipts has appended. */
     private long appendedPosition;
@@ -280,6 +284,9 @@ final class ReceiptReader {
                 scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
                 return;
             }
+            if (context.getMonotonicMs() - lastFailureAtMs >= GATEWAY_RESET_DELAY_MS) {
+                failureCount = 0;
+            }
             if (page.hasFingerprints() && !filter.confirmFingerprints(page.getFingerprints())) {
                 requestPage(setAcceptsFingerprints(read, false), attempt);
                 return;
@@ -357,7 +364,10 @@ final class ReceiptReader {
 
         private void retryPage(String gateway, ReceiptRead read, int attempt) {
             boolean isStoreRead = read.hasStoredAfterPosition();
-            failureCount += isStoreRead ? 0 : 1;
+            if (!isStoreRead) {
+                failureCount++;
+                lastFailureAtMs = context.getMonotonicMs();
+            }
             if (attempt < MAX_ATTEMPTS_PER_PAGE && (!isStoreRead || isPulling.test(gateway))) {
                 requestPage(read, attempt + 1);
             } else {
