@@ -62,6 +62,19 @@ A model that tested the adapter on real processes paid wages twice through `reis
 It also got one key to the bank twice. After a forced failover the operator revoked the bank's credential, as for an API, and an old gateway still wrote to the archive. A warning would not have fixed that. The archive has every key, and
 each append depends on its whole state, so it now answers a known key with its first receipt. That costs one read of the index for each payout. And a change of options could stop all payments, because the SSH client swallowed the interrupt that ends the old worker.
 
+### What a second tester found
+
+Another model paid a wage twice in four more ways, again through a replacement. We had let the archive stand for the bank in one question too many: it knows what was sent, but not whether a failure is final.
+
+| Find | Our mistake | Now |
+|---|---|---|
+| The replacement of an open entry was cancelled unsent, and then replaced. | The archive follows a chain only through the payouts that it has. | The shard knows the whole chain, and already looks it up before a replacement. That lookup now marks an entry without a result as unconfirmed. |
+| A dishonor was posted while the SFTP server was down. A settlement after a rejection was in an unusable report. | A lookup confirmed a failure however old the last import was. | Every key is unconfirmed unless the last import used all reports whole, and is at most 10 s late. |
+| A rejection from before a file's release was ignored, and imported again when a line was appended to its report. | A report was known by its size and time. | The log records each file that any report, also a malformed one, names before its release. A rejection of that file is a conflict. |
+
+The replacement of an unconfirmed payout stays `pending`, with the condition `replacements_unconfirmed`. A decline, as for `original_open`, needs no new field, but costs an operator's reissue after each restart of a gateway.
+Failing the lookup would make an outage of the whole bank out of one report. A dishonor within the last `report_interval_ms`, or after the replacement is queued, still comes too late, and raises its conflict.
+
 ## Lookups
 
 | Option | Result |

@@ -171,6 +171,14 @@ public interface BankProvider extends AutoCloseable {
                 .build();
     }
 
+    /**
+     * Returns {@code receipt} for a lookup that cannot confirm a failure of its payout, because the bank may still pay it, or may have
+     * reported more than the adapter has read. No replacement of that payout is sent meanwhile.
+     */
+    static Receipt markUnconfirmed(Receipt receipt) {
+        return receipt.toBuilder().setIsUnconfirmed(true).build();
+    }
+
     /** Returns {@code receipt} with the network's trace number and the settlement date. Either is empty if it is unknown. */
     static Receipt addTrace(Receipt receipt, String traceNumber, String settlementDate) {
         return traceNumber.isEmpty() && settlementDate.isEmpty()

@@ -110,10 +110,19 @@ final class ReceiptLookupQueue {
         Set<String> otherKeys = Sets.difference(requestedKeys, new HashSet<>(lookup.getKeys()));
         List<Receipt> matches = receipts.stream()
                 .filter(receipt -> !otherKeys.contains(receipt.getIdempotencyKey()))
+                .map(receipt -> receipt.getIsUnconfirmed()
+                        ? receipt.toBuilder().clearIsUnconfirmed().build()
+                        : receipt)
+                .toList();
+        List<String> unconfirmedKeys = receipts.stream()
+                .filter(Receipt::getIsUnconfirmed)
+                .map(Receipt::getIdempotencyKey)
+                .distinct()
                 .toList();
         lookup.onPage()
                 .accept(ReceiptPage.newBuilder()
                         .addAllReceipts(lookup.read().getIncludeBodies() ? matches : ReceiptStore.stripBodies(matches))
+                        .addAllUnconfirmedKeys(unconfirmedKeys)
                         .build());
     }
 }

@@ -109,6 +109,7 @@ public final class SimulatedBank {
     private BankCapabilities capabilities = BankCapabilities.FULL;
     private boolean masksAccountNumbers;
     private boolean hidesUnsettledPayouts;
+    private boolean confirmsResults = true;
 
     /** The payouts that have no result yet. */
     private final Set<String> unsettledKeys = new HashSet<>();
@@ -168,6 +169,11 @@ public final class SimulatedBank {
     /** Makes lookups and the log omit a payout until it has its result. */
     public void hideUnsettledPayouts() {
         hidesUnsettledPayouts = true;
+    }
+
+    /** Without confirmations, lookups mark every receipt as unconfirmed, as an adapter does that cannot read the bank's reports. */
+    public void setConfirmsResults(boolean confirmsResults) {
+        this.confirmsResults = confirmsResults;
     }
 
     public boolean hasResult(String idempotencyKey) {
@@ -783,6 +789,7 @@ public final class SimulatedBank {
                         Stream.ofNullable(lookupsOmitReturns ? null : returnsByKey.get(key))))
                 .filter(arrival -> isVisible(arrival) && !(omitsHidden && isHidden(arrival)))
                 .map(this::readReceipt)
+                .map(receipt -> confirmsResults ? receipt : BankProvider.markUnconfirmed(receipt))
                 .toList();
         return new BankProvider.ReadResult.Page(receipts, "");
     }

@@ -187,6 +187,31 @@ class LaterSettlementTest extends ForcedScenario {
     }
 
     @SeededTest
+    void holdsAReplacementWhileTheAdapterCannotConfirmAnEarlierPayoutOfItsChain(long seed) {
+        startWithLaterSettlement(
+                seed,
+                ReceiptList.APPEND_ONLY,
+                new ClusterConfig().set(Setting.SETTLEMENT_TIMEOUT_MS, SETTLEMENT_TIMEOUT_MS));
+        String key = submitPayout(createRequest());
+        operator.resolve(
+                awaitPayout(key, payout -> payout.getSettlementWait() == SettlementWait.OVERDUE),
+                PayoutState.CANCELLED);
+        bank.setConfirmsResults(false);
+        String linkKey = write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.CANCELLED)));
+        operator.cancelPayout(0, linkKey);
+
+        String lastKey = write(createSession(), Reissues.createRequest(awaitState(linkKey, PayoutState.CANCELLED)));
+
+        cluster.runFor(15_000);
+        submitPayout(createRequest());
+        assertThat(bank.findReceipt(lastKey)).isNull();
+        assertThat(firstPrimary.listConditionCodes()).contains("replacements_unconfirmed");
+        bank.setConfirmsResults(true);
+        awaitState(lastKey, PayoutState.SUBMITTED);
+        assertThat(firstPrimary.listConditionCodes()).doesNotContain("replacements_unconfirmed");
+    }
+
+    @SeededTest
     void stopsTheReplacementOfAPayoutThatTheBankAcceptsLate(long seed) {
         startWithLaterSettlement(seed, ReceiptList.APPEND_ONLY, new ClusterConfig());
         bank.setFaults(BankFaults.createHeldRequests(20_000));

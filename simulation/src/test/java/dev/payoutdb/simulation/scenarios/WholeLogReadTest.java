@@ -82,8 +82,8 @@ class WholeLogReadTest extends ForcedScenario {
         filter.remove();
         pauseAllShards();
 
-        long pageCount = countPagesUntilSent(
-                () -> cluster.getShards().forEach(shard -> operator.setOutboxPaused(shard, false)));
+        long pageCount =
+                countPagesUntilSent(() -> cluster.getShards().forEach(shard -> operator.setOutboxPaused(shard, false)));
 
         assertThat(pageCount).isBetween((long) PAGE_COUNT, 3L * PAGE_COUNT / 2);
     }
@@ -102,8 +102,11 @@ class WholeLogReadTest extends ForcedScenario {
                 "nothing blocks the sign-offs",
                 READ_TIMEOUT_MS,
                 () -> cluster.getShards().stream()
-                        .allMatch(shard ->
-                                cluster.getModel(shard).getLedgers().lastEntry().getValue().isReadyForSignOff()));
+                        .allMatch(shard -> cluster.getModel(shard)
+                                .getLedgers()
+                                .lastEntry()
+                                .getValue()
+                                .isReadyForSignOff()));
         // The comparison that follows the sign-off has no scan ID, and delays no payout.
         List<Packet> blockingReads = recordPackets(
                 packet -> packet.envelope().getReceiptRead().getScan().getScanId() != 0);

@@ -30,6 +30,9 @@ final class FileAcknowledgement {
     /** The rejected entries that a line shows as paid, or as still open. */
     private final BitSet contradictedOffsets = new BitSet();
 
+    /** The entries whose rejection may have been written before the bank got the file. */
+    private final BitSet doubtfulOffsets = new BitSet();
+
     /** The offsets in the order of the file, and the index in it at which each batch ends. */
     private final int[] offsets;
 
@@ -111,8 +114,12 @@ final class FileAcknowledgement {
         }
         switch (line.status()) {
             case REJECTED -> {
-                IntStream.of(unrejected).forEach(offset -> results[offset] = line);
-                IntStream.of(unrejected).forEach(rejectedOffsets::set);
+                if (log.getIndex().wasReportedPrematurely(file)) {
+                    IntStream.of(unrejected).forEach(doubtfulOffsets::set);
+                } else {
+                    IntStream.of(unrejected).forEach(offset -> results[offset] = line);
+                    IntStream.of(unrejected).forEach(rejectedOffsets::set);
+                }
             }
             case SETTLED -> IntStream.of(unrejected).forEach(offset -> results[offset] = line);
             case ACCEPTED -> {}
@@ -136,7 +143,8 @@ final class FileAcknowledgement {
 
     void createReceipts(ParsedReport.ReceiptSink sink) throws IOException {
         int firstOffset = IntStream.range(0, results.length)
-                .filter(offset -> results[offset] != null || contradictedOffsets.get(offset))
+                .filter(offset ->
+                        results[offset] != null || contradictedOffsets.get(offset) || doubtfulOffsets.get(offset))
                 .findFirst()
                 .orElse(results.length);
         log.visitEntries(file.getFirstOrdinal() + firstOffset, file.getEndOrdinal(), (ordinal, acceptance) -> {
@@ -158,6 +166,14 @@ final class FileAcknowledgement {
                         acceptance.getReceiptId() + "-CONTRADICTED",
                         false,
                         "the bank has rejected it, and has also reported it as accepted or settled"));
+            }
+            if (doubtfulOffsets.get(offset)) {
+                sink.addReceipt(
+                        BankProvider.createInvalidReceipt(
+                                acceptance.getIdempotencyKey(),
+                                acceptance.getReceiptId() + "-DOUBTFUL",
+                                false,
+                                "a report rejects it, but one had named its file before the bank got it, so the bank may still pay it"));
             }
             return true;
         });

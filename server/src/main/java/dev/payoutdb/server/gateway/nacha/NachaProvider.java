@@ -144,7 +144,9 @@ public final class NachaProvider implements BankProvider {
 
     @Override
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
-        runRead(() -> new ReadResult.Page(host.getLog().lookUpReceipts(idempotencyKeys), ""), onResult);
+        runRead(
+                () -> new ReadResult.Page(host.getLog().lookUpResults(idempotencyKeys, host.areReportsCurrent()), ""),
+                onResult);
     }
 
     @Override

@@ -156,6 +156,11 @@ final class RailHost {
         return unreadyReason;
     }
 
+    boolean areReportsCurrent() {
+        RailWorker running = worker;
+        return running != null && running.areReportsCurrent();
+    }
+
     List<Problem> listProblems() {
         RailWorker running = worker;
         return running == null ? List.of() : running.listProblems();

@@ -41,6 +41,7 @@ final class RailIndex {
     private static final byte REJECTED_ORDINALS = 'X';
     private static final byte STAGED_FILES = 'F';
     private static final byte UNACKNOWLEDGED_FILES = 'U';
+    private static final byte PREMATURELY_REPORTED_FILES = 'P';
     private static final byte REPORTS = 'R';
     private static final byte[] EMPTY = {};
     private static final int SCAN_ROW_COUNT = 10_000;
@@ -142,6 +143,8 @@ final class RailIndex {
                                                 .build()
                                                 .toByteArray()));
             }
+            case PREMATURELY_REPORTED_FILE ->
+                rows.put(createKey(PREMATURELY_REPORTED_FILES, segment.getPrematurelyReportedFile()), EMPTY);
             case OPENING, EVENT_NOT_SET -> {}
         }
     }
@@ -188,6 +191,10 @@ final class RailIndex {
     Optional<RailFile> findStagedFile(long number) {
         return Optional.ofNullable(store.get(createKey(STAGED_FILES, number)))
                 .map(row -> Protos.parse(RailFile.parser(), row));
+    }
+
+    boolean wasReportedPrematurely(RailFile file) {
+        return store.get(createKey(PREMATURELY_REPORTED_FILES, file.getNumber())) != null;
     }
 
     /** Returns the oldest ones. */

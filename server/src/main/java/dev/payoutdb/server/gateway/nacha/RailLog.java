@@ -225,12 +225,7 @@ final class RailLog {
                 .map(PayoutRequest::getReplaces)
                 .filter(key -> !key.isEmpty())
                 .toList();
-        Map<String, Receipt> lastReceipts = new HashMap<>();
-        if (!keys.isEmpty()) {
-            lookUpReceipts(keys).stream()
-                    .filter(receipt -> !receipt.hasChangeNotice())
-                    .forEach(receipt -> lastReceipts.put(receipt.getIdempotencyKey(), receipt));
-        }
+        Map<String, Receipt> lastReceipts = indexLastReceipts(keys.isEmpty() ? List.of() : lookUpReceipts(keys));
         Set<String> openKeys = new HashSet<>();
         for (Receipt last : lastReceipts.values()) {
             if (last.getSubmitted()
@@ -246,6 +241,28 @@ final class RailLog {
     List<Receipt> lookUpReceipts(Collection<String> idempotencyKeys) throws IOException {
         catchUp();
         return readReceipts(idempotencyKeys);
+    }
+
+    /** As {@link #lookUpReceipts}. It marks the keys without a result as unconfirmed, and all keys unless {@code areReportsCurrent}. */
+    List<Receipt> lookUpResults(Collection<String> idempotencyKeys, boolean areReportsCurrent) throws IOException {
+        List<Receipt> receipts = lookUpReceipts(idempotencyKeys);
+        Map<String, Receipt> lastReceipts = indexLastReceipts(receipts);
+        return receipts.stream()
+                .map(receipt -> areReportsCurrent
+                                && !lastReceipts
+                                        .getOrDefault(receipt.getIdempotencyKey(), receipt)
+                                        .getSubmitted()
+                        ? receipt
+                        : BankProvider.markUnconfirmed(receipt))
+                .toList();
+    }
+
+    private static Map<String, Receipt> indexLastReceipts(List<Receipt> receipts) {
+        Map<String, Receipt> lastReceipts = new HashMap<>();
+        receipts.stream()
+                .filter(receipt -> !receipt.hasChangeNotice())
+                .forEach(receipt -> lastReceipts.put(receipt.getIdempotencyKey(), receipt));
+        return lastReceipts;
     }
 
     private List<Receipt> readReceipts(Collection<String> idempotencyKeys) throws IOException {

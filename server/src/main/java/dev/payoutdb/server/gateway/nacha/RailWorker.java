@@ -25,6 +25,7 @@ final class RailWorker {
     private static final long MAX_RETRY_DELAY_MS = 60_000;
 
     private static final long MAX_FILE_DELAY_MS = 60_000;
+    private static final long MAX_IMPORT_DELAY_MS = 10_000;
     private static final long MAX_DURATION_MS = 30L * 86_400_000;
     private static final int MAX_NAMED_PROBLEMS = 3;
 
@@ -55,6 +56,9 @@ final class RailWorker {
     private volatile String failure = "";
     private volatile List<Problem> problems = List.of();
 
+    /** The end of the last import that has used every report whole. It is reset when an exchange fails. */
+    private volatile long wholeImportAtMs = Long.MIN_VALUE;
+
     /** The cut-off of the oldest unsent entry. The loop compares it, because a step may block for long. */
     private volatile long dueAtMs = Long.MAX_VALUE;
 
@@ -75,6 +79,7 @@ final class RailWorker {
                 exchangeFiles(mayLead && sender.isFileDue(state));
             } catch (IOException | RuntimeException e) {
                 LOG.warn("The exchange of files with the bank failed, and will be repeated: {}", e.toString());
+                wholeImportAtMs = Long.MIN_VALUE;
                 failure = Objects.requireNonNullElse(e.getMessage(), e.toString());
                 nextAttemptAtMs = rail.environment().getMonotonicMs() + backoff.increaseDelayMs();
                 rail.bank().disconnect();
@@ -102,6 +107,8 @@ final class RailWorker {
                 && importer.importReports(() ->
                         sendsFiles || !sender.isFileDue(rail.log().getIndex().getState()))) {
             nextImportAtMs = rail.environment().getMonotonicMs() + settings.reportIntervalMs();
+            wholeImportAtMs =
+                    importer.getProblems().isEmpty() ? rail.environment().getMonotonicMs() : Long.MIN_VALUE;
         }
         failure = "";
         backoff.resetDelay();
@@ -138,6 +145,12 @@ final class RailWorker {
 
     private static String joinFirst(List<String> descriptions) {
         return descriptions.stream().limit(MAX_NAMED_PROBLEMS).collect(Collectors.joining("; "));
+    }
+
+    /** Returns whether the log has all that the bank had reported about one report interval ago. Any thread may call it. */
+    boolean areReportsCurrent() {
+        return wholeImportAtMs
+                >= rail.environment().getMonotonicMs() - settings.reportIntervalMs() - MAX_IMPORT_DELAY_MS;
     }
 
     /** It does not block, and any thread may call it. */

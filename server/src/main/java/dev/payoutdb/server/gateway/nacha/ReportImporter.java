@@ -4,8 +4,11 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
+import com.google.common.primitives.Bytes;
+import dev.payoutdb.core.proto.RailFile;
 import dev.payoutdb.core.proto.RailReport;
 import dev.payoutdb.core.proto.RailSegment;
+import dev.payoutdb.core.proto.RailState;
 import dev.payoutdb.server.gateway.nacha.BankServer.Report;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -102,6 +105,7 @@ final class ReportImporter {
         ParsedReport parsed;
         try {
             content = readReport(report);
+            recordPrematureReport(content);
             parsed = Ascii.toLowerCase(report.name()).endsWith(".csv")
                     ? new AcknowledgementReport(AcknowledgementLine.parseReport(content, rejectionCodes), rail)
                     : new ReturnReport(content, rail.log());
@@ -132,6 +136,23 @@ final class ReportImporter {
         rail.lease().appendSegment(segment.setImportedReport(imported.setId(id).setName(report.name())));
         LOG.info("Imported the bank's report={}", report.name());
         return true;
+    }
+
+    /**
+     * Records that {@code content} names a file which the bank does not have yet, even if the report is malformed. Its lines can
+     * return in a corrected, extended or copied report, and nothing then tells them from the bank's own.
+     */
+    private void recordPrematureReport(byte[] content) throws IOException {
+        RailState state = rail.log().getIndex().getState();
+        RailFile file = state.getOpenFile();
+        if (state.hasOpenFile()
+                && !rail.log().getIndex().wasReportedPrematurely(file)
+                && Bytes.indexOf(content, file.getName().getBytes(StandardCharsets.US_ASCII)) >= 0
+                && (!state.getIsOpenFileStaged() || rail.bank().hasStagedFile(file.getName()))) {
+            Optional<RailSegment> _ = rail.log()
+                    .appendSegment(
+                            _ -> Optional.of(RailSegment.newBuilder().setPrematurelyReportedFile(file.getNumber())));
+        }
     }
 
     private byte[] readReport(Report report) throws IOException, ReportException {

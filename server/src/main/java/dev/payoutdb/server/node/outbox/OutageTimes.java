@@ -33,7 +33,8 @@ record OutageTimes(
     }
 
     private static long toMonotonicMs(long wallClockMs, ShardContext context) {
-        long nowMs = Math.max(context.getWallClockMs(), context.outageSignClock().estimateWallClockMs());
+        long nowMs =
+                Math.max(context.getWallClockMs(), context.outageSignClock().estimateWallClockMs());
         return wallClockMs == 0 ? ABSENT_MS : context.getMonotonicMs() - Math.max(1, nowMs - wallClockMs);
     }
 

@@ -207,6 +207,16 @@ public final class Outbox implements StateListener {
 
     private void reportConditions(Conditions.Sink sink) {
         refusals.reportConditions(sink);
+        int replacementCount = replacements.countDelayedPayouts();
+        if (replacementCount > 0) {
+            sink.add(
+                    "replacements_unconfirmed",
+                    Severity.WARNING,
+                    "shard " + context.shard(),
+                    "%d replacements stay pending, because the bank has not confirmed that the payouts which they replace have failed."
+                            .formatted(replacementCount),
+                    "Correct the bank's other conditions. With ACH files, every report must be imported, and the replaced payout needs the bank's rejection or return. Then they are sent by themselves.");
+        }
         long rejectedCount = state.getHeader().getRejectedCount();
         if (rejectedCount > 0) {
             sink.add(

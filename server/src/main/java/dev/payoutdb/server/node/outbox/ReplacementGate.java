@@ -44,6 +44,9 @@ public final class ReplacementGate {
     private FailureChecker checker = (keys, onFinished) -> onFinished.accept(new HashSet<>(keys));
     private boolean running;
 
+    /** The first of the successive checks that have left a replacement unconfirmed, or {@code Long.MAX_VALUE}. */
+    private long unconfirmedSinceMs = Long.MAX_VALUE;
+
     /** {@code onConfirmed} gets held replacements back. A conflict may have stopped them meanwhile. */
     ReplacementGate(ShardState state, Scope scope, LongSupplier monotonicMs, Consumer<List<String>> onConfirmed) {
         this.state = state;
@@ -70,6 +73,11 @@ public final class ReplacementGate {
         heldKeys.add(key);
         scheduleCheck(0);
         return false;
+    }
+
+    /** Counts the held replacements, once the checks have failed for longer than a confirmation lasts. */
+    int countDelayedPayouts() {
+        return unconfirmedSinceMs <= monotonicMs.getAsLong() - CONFIRMATION_LIFETIME_MS ? heldKeys.size() : 0;
     }
 
     private boolean isExpired(long confirmedAtMs) {
@@ -119,6 +127,8 @@ public final class ReplacementGate {
                 heldKeys.add(key);
             }
         });
+        unconfirmedSinceMs =
+                unansweredKeys.isEmpty() ? Long.MAX_VALUE : Math.min(unconfirmedSinceMs, monotonicMs.getAsLong());
         running = false;
         scheduleCheck(unansweredKeys.isEmpty() ? 0 : RETRY_DELAY_MS);
         onConfirmed.accept(confirmedKeys);

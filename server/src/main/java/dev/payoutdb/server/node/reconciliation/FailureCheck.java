@@ -126,9 +126,13 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
             }
         }
 
-        /** {@code onFinished} gets the keys for which the bank has not answered. */
+        /** {@code onFinished} gets the keys for which the bank has not answered, or whose result its adapter cannot confirm. */
         void start(Consumer<List<String>> onFinished) {
-            this.onFinished = onFinished;
+            Set<String> undecidedKeys = new HashSet<>();
+            this.onFinished = unansweredKeys -> {
+                undecidedKeys.addAll(unansweredKeys);
+                onFinished.accept(List.copyOf(undecidedKeys));
+            };
             keys.stream()
                     .map(state::getPayoutView)
                     .filter(FailureCheck::reliesOnReturn)
@@ -137,7 +141,7 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
                                     payout.getBankReturn().getLogCursor())
                             .getOffset()))
                     .forEach(this::addReturn);
-            reader.readProvider(
+            reader.scanProvider(
                     provider,
                     ReceiptRead.newBuilder()
                             .setLookup(KeyList.newBuilder().addAllIdempotencyKeys(keys))
@@ -146,6 +150,10 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
                     entries -> {
                         entries.forEach(this::confirmReturn);
                         verifier.verifyLogPage(entries);
+                    },
+                    (page, continueRead) -> {
+                        undecidedKeys.addAll(page.getUnconfirmedKeysList());
+                        continueRead.run();
                     },
                     isComplete -> {
                         if (isComplete) {

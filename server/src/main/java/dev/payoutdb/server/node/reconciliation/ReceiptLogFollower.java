@@ -229,7 +229,8 @@ final class ReceiptLogFollower {
             scans.scanTail(provider, onFinished);
         } else if (!isPeriodic && !scans.trustsStableCursor(provider)) {
             long entryCount = scans.getStableOffset(provider);
-            scans.scanAllReceipts(provider, page -> tryAbandonScan(subscription, startedAtMs, page, entryCount), onFinished);
+            scans.scanAllReceipts(
+                    provider, page -> tryAbandonScan(subscription, startedAtMs, page, entryCount), onFinished);
         } else {
             scans.scanNewReceipts(provider, isPeriodic, onFinished);
         }
@@ -239,7 +240,8 @@ final class ReceiptLogFollower {
      * Returns whether a scan of the whole log should begin again after {@code page}, because a request for a later read would
      * otherwise wait for the rest of it and then a second scan. At most half of {@code entryCount} is discarded, so that requests cannot starve it.
      */
-    private static boolean tryAbandonScan(Subscription subscription, long startedAtMs, ReceiptPage page, long entryCount) {
+    private static boolean tryAbandonScan(
+            Subscription subscription, long startedAtMs, ReceiptPage page, long entryCount) {
         long discardedEntryCount =
                 subscription.discardedEntryCount + page.getLogCursor().getOffset();
         if (subscription.requestedUntilMs <= startedAtMs

@@ -33,6 +33,7 @@ final class FakeBank {
     private final Map<BankServer.Report, byte[]> reports = new LinkedHashMap<>();
     private long modificationCount;
     boolean refusesRenames;
+    boolean isUnreachable;
 
     void addReport(String name, String content) {
         addReport(name, content.getBytes(StandardCharsets.UTF_8));
@@ -118,6 +119,9 @@ final class FakeBank {
         return new BankServer() {
             @Override
             public void checkConnection() throws IOException {
+                if (isUnreachable) {
+                    throw new IOException("Connection refused");
+                }
                 faults.runOperation(() -> true);
             }
 

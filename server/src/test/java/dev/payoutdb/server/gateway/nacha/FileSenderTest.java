@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileSenderTest extends RailScenario {
     @Test
@@ -137,6 +138,26 @@ class FileSenderTest extends RailScenario {
                 .singleElement()
                 .asString()
                 .contains("1.csv: its lines about " + name + " are ignored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declinesNothingIfAPrematureRejectionIsWrittenAgain(boolean wasMalformed) throws IOException {
+        start(Map.of());
+        fixture.bank.refusesRenames = true;
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(2_000);
+        String name = fixture.bank.stagedFiles.keySet().iterator().next();
+        String report = "file,status,entry_count,credit_total\n" + name + ",rejected,1,10.01\n";
+        fixture.bank.addReport("1.csv", wasMalformed ? report.strip() : report);
+        fixture.bank.refusesRenames = false;
+        runStepAfter(60_000);
+        assertThat(fixture.bank.arrivals).hasSize(1);
+
+        fixture.bank.addReport("1.csv", report);
+        runStepAfter(1_000);
+
+        assertThat(fixture.readAllReceipts()).map(ReportTest::describeReceipt).containsExactly("submitted", "conflict");
     }
 
     @Test

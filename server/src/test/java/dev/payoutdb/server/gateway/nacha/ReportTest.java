@@ -129,6 +129,64 @@ class ReportTest extends RailScenario {
                 .containsExactly("paid", "paid", "conflict");
     }
 
+    private boolean confirmsFirstResult() throws IOException {
+        return gateway
+                .log()
+                .lookUpResults(
+                        List.of(Employers.toStoredId("acme", "k1")),
+                        gateway.worker().areReportsCurrent())
+                .stream()
+                .noneMatch(Receipt::getIsUnconfirmed);
+    }
+
+    private void rejectFile() throws IOException {
+        assertThat(importResults("1.csv", formatAcknowledgement(entries, "rejected", "", "", "")))
+                .containsOnly("declined");
+        assertThat(confirmsFirstResult()).isTrue();
+    }
+
+    @Test
+    void confirmsNoFailureOfAnEntryWithoutAResult() throws IOException {
+        assertThat(gateway.worker().areReportsCurrent()).isTrue();
+        assertThat(confirmsFirstResult()).isFalse();
+
+        rejectFile();
+    }
+
+    @Test
+    void confirmsNoFailureWhileTheBanksServerIsUnreachable() throws IOException {
+        rejectFile();
+
+        fixture.bank.isUnreachable = true;
+        runStepAfter(1_000);
+
+        assertThat(confirmsFirstResult()).isFalse();
+        fixture.bank.isUnreachable = false;
+        runStepAfter(60_000);
+        assertThat(confirmsFirstResult()).isTrue();
+    }
+
+    @Test
+    void confirmsNoFailureWhileTheImportIsLate() throws IOException {
+        rejectFile();
+
+        fixture.sleep(12_000);
+
+        assertThat(confirmsFirstResult()).isFalse();
+    }
+
+    @Test
+    void confirmsNoFailureWhileAReportIsUnusable() throws IOException {
+        rejectFile();
+
+        assertThat(importResults(
+                        "2.csv",
+                        formatAcknowledgement(entries, "settled", "", "", "").strip()))
+                .isEmpty();
+
+        assertThat(confirmsFirstResult()).isFalse();
+    }
+
     @Test
     void queuesAReplacementOnlyOnceItsOriginalHasAResult() throws IOException {
         PayoutRequest.Builder first = fixture.createPayout("acme").setReplaces(Employers.toStoredId("acme", "k1"));

@@ -2,8 +2,8 @@ package dev.payoutdb.server.node.state.rows;
 
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.proto.BatchOutcome;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.HoldRelease;
+import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoredBatch;
