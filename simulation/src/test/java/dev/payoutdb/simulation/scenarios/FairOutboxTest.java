@@ -3,12 +3,20 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.EmployerSettings;
+import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.PacketFilter;
+import dev.payoutdb.simulation.workload.Approver;
+import dev.payoutdb.simulation.workload.HoldAudit;
+import dev.payoutdb.simulation.workload.PayFileClient;
+import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +24,11 @@ import org.junit.jupiter.api.Test;
 class FairOutboxTest extends HoldScenario {
     private static final int BACKLOG_SIZE = 4_000;
     private static final long URGENT_TIMEOUT_MS = 2_000;
+    private static final String EMPLOYER = "acme";
+    private static final EmployerSettings APPROVES_ONLY_CAD = EmployerSettings.newBuilder()
+            .setApprovalThresholds(
+                    EmployerSettings.ApprovalThresholds.newBuilder().putAmountsByCurrency("USD", 1_000_000_000))
+            .build();
 
     private void startSlowBank() {
         start(1, new ClusterConfig().setShardCount(1).setBankLimits(50, 4));
@@ -87,17 +100,22 @@ class FairOutboxTest extends HoldScenario {
         assertThat(oldKeys).allMatch(key -> bank.findReceipt(key) != null);
     }
 
-    /** Releases many small runs at once. The step of the clocks makes the first batches return to the outbox. */
-    private void startRelease() {
+    private void loadDatedRuns(String employer) {
         PaySchedule schedule = createSchedule(DAY_MS);
         for (List<Wage> page : Lists.partition(createWages("held-", BACKLOG_SIZE), 1_000)) {
             List<PayoutSubmission> rows = Lists.partition(page, 4).stream()
                     .flatMap(wages -> createRows("run-" + wages.getFirst().accountId(), schedule, wages).stream())
                     .toList();
+            PayFile file = new PayFile(declareRun("").build(), rows).moveToEmployer(employer);
             assertThat(this.<List<Result<WrittenPayout>>>awaitResult(
-                            onResults -> createSession().submitFileRows(rows, false, onResults)))
+                            onResults -> createSession().submitFileRows(file.rows(), false, onResults)))
                     .allMatch(Result.Success.class::isInstance);
         }
+    }
+
+    /** Releases many small runs at once. The step of the clocks makes the first batches return to the outbox. */
+    private void startRelease() {
+        loadDatedRuns(Employers.DEFAULT);
         cluster.findMachines(Machine::isRunning)
                 .forEach(machine -> machine.getLoop().stepWallClock(DAY_MS));
         runUntil(
@@ -116,5 +134,30 @@ class FairOutboxTest extends HoldScenario {
                 "the bank has a quarter of the backlog",
                 () -> bank.getReceipts().size() >= BACKLOG_SIZE / 4);
         assertThat(keys).allMatch(key -> bank.findReceipt(key) != null);
+    }
+
+    @Test
+    void sendsARunThatIsApprovedJustBeforeARelease() {
+        startSlowBank();
+        approver = new Approver(cluster, operator, new HoldAudit(cluster));
+        this.<PayFileReply>awaitResult(onReply -> approver.addEmployer(EMPLOYER, APPROVES_ONLY_CAD, onReply));
+        loadDatedRuns(EMPLOYER);
+        List<PayoutSubmission> rows = createRows("urgent", createWages("urgent-", 3)).stream()
+                .map(row -> changeRequest(row, request -> request.setCurrency("CAD")))
+                .toList();
+        PayFile urgent = new PayFile(declareRun("urgent").build(), rows).moveToEmployer(EMPLOYER);
+        runClient(new PayFileClient(clients, operator, urgent).setEmployerSettings(APPROVES_ONLY_CAD));
+        PacketFilter pulls = network.dropPackets(packet -> packet.envelope().hasPull());
+        cluster.runFor(500);
+        approveRun(urgent.declaration().getPayRunId());
+        cluster.runFor(500);
+        advanceAllClocks(DAY_MS);
+        cluster.runFor(500);
+
+        pulls.remove();
+
+        runUntil("the first batch has arrived", () -> !bank.getReceipts().isEmpty());
+        assertOvertakesBacklog(
+                Lists.transform(urgent.rows(), row -> row.request().getIdempotencyKey()));
     }
 }

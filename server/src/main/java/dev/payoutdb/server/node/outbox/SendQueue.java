@@ -99,8 +99,8 @@ final class SendQueue implements RowListener {
         }
         addToBacklog(entry.position());
         if (!evidence.getPayRunId().isEmpty()) {
-            // A run that was never held must not queue among the released ones when its batch returns.
-            (evidence.hasHold() ? overtaking : fresh).addPayout(entry, evidence.getPayRunId());
+            // Dated runs fall due together. Any other is due at once, and must not queue among them.
+            (evidence.getHold().getReleaseAtMs() != 0 ? overtaking : fresh).addPayout(entry, evidence.getPayRunId());
         }
     }
 

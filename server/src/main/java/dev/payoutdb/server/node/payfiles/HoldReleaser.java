@@ -23,7 +23,10 @@ final class HoldReleaser {
     static final long RETRY_MS = 20;
 
     private static final int KEYS_PER_RECORD = 1_000;
-    private static final int MAX_UNAPPLIED_RECORDS = 8;
+
+    /** Each commit of an urgent run waits for these records. Two keep the log busy. See journal/fair-outbox.md. */
+    private static final int MAX_UNAPPLIED_RECORDS = 2;
+
     private static final int BUSY_SWEEP_COUNT = 4_000;
 
     /** The release of this shard's part of one hold. */

@@ -40,7 +40,9 @@ final class Holds {
     private static final long CHECK_INTERVAL_MS = 100;
     private static final long OVERDUE_AFTER_MS = 60_000;
     private static final int REPORTED_RUN_COUNT = 3;
-    private static final int DUE_RUNS_PER_SCAN = 2_000;
+
+    /** Each admission waits for the release of these runs. */
+    private static final int DUE_RUNS_PER_SCAN = 500;
 
     /** What an admitted file adds to its run's hold. */
     record HeldFile(
