@@ -61,3 +61,20 @@ payroll had changed this row's amount, and its unchanged rows had nothing to col
 A request could name its file, so that the home shard refuses rows of a lost one. That is exact, but changes the API and every client. Instead, an implicit file without a period that is sealed within an hour of
 the loss collides at any amount with other runs' files since the loss. A second wage to one destination may need a confirmation for that. The rule does not cover a client that resumes after more than an hour,
 a destination with so many claims that they are indexed by amount, old disks that only a later scan reveals, or the first of two losses. A reviewing model found that last case, and that a file's seal counts, not its creation.
+
+### The four gaps of that rule
+
+Each became a test, and each paid twice in the simulation. So did two more: a primary whose clock is behind the time of the loss, and a part that inherits its run's period. All six came from comparing times at each later
+collision, with a limit of one hour that nothing justified.
+
+| Option | Result |
+|---|---|
+| A request names its file | Still exact only for a client that sends the name, so the server's rule would have to stay beside it. Not built. |
+| No time limit | After one restore, every program without declared files would collide at any amount for good. |
+| **A file records at its seal whether it follows a loss** | Chosen. The limit is `duplicate_window_ms`, because a later file would not have collided with the lost one either. |
+
+An implicit file and another run's file now collide at any amount if the earlier of the two has that flag, unless their periods differ. A stored flag outlasts a second loss, and tells the index of a shared destination
+to list the claim under "any amount". The loss may also be one that the scan of rolled-back disks found. The price: for up to twice the window after a loss, a program that declares no files needs `allow_repeated_wages`
+for a second wage to one destination.
+
+One case is left, within the residual risk of old disks. If the disks lack only files that have no payout on any shard, the home shard detects no loss.

@@ -145,7 +145,26 @@ A rerun with one edited amount was admitted, because the earlier row might have 
 | Leave such a row out of the review and the totals | It stays admitted. If the account's shard then loses the first payout, the edited row is released without a review. |
 | **Refuse the file, if it would be held** | Chosen. A mistaken rerun no longer voids an approval, and an amendment that came too early keeps its key. |
 
-The home shard does not know the key of a payout without a run, or another employer's payment. Such a row still counts in the review, and `pay` reports its conflict.
+The home shard does not know the key of a payout without a run, or another employer's payment, so such a row still counted in the review. The seal of a file that would be held now asks the account's shard and the
+claim shard about each key, before it makes any claim. A payout that was rebuilt from a receipt is exempt, because its run is unknown. An employer other than `default` skips that round trip unless it has ever
+sent a payout without a run, an earlier file has one of the keys, or files were lost. A conflict of a payment claim refuses such a file too.
+
+Two counts can still be too high: a payout without a run may take a key between the lookup and the admission, and the seal of an employer's implicit file claims no payment. Neither pays anything that was not reviewed.
+
+A row that named another run's held payout in `replaces` was admitted if its own file was not held, and only its submission was refused. A client that died in between had an admission, and the old amount was paid.
+Such a row now refuses its file, and the message names the held run.
+
+## The claims of a failed seal
+
+A seal first probes each shard, so it keeps claims only if a shard fails after the probe. Those rows are then refused under another employer. That pays nobody wrongly, and a rerun of the file or new keys end it. It is a known issue.
+
+| Option | Result |
+|---|---|
+| The home shard releases the claims | A delayed release could delete a claim that a later seal or payout relies on, and two employers would then pay it. |
+| A claim names its attempt, and each later claimant removes that name | Safe, but the submission of every declared row would write its claim a second time. A failover during the seal would still keep the claims. |
+| Claim after the admission | The same rows are refused, only with an admitted file behind them. |
+
+None was built.
 
 ## A released run with missing rows
 

@@ -24,7 +24,7 @@ final class PaymentClaimStep {
 
     static final RouterError RESERVED_KEY = RouterError.create(
             ErrorCode.IDEMPOTENCY_CONFLICT,
-            "An admitted file of a held pay run has this key. Submit the payout with that pay_run_id and date. If it is another wage, give it another key.",
+            "The file of a held pay run has reserved this key. Submit the payout with that pay_run_id and date. If it is another wage, give it another key.",
             "pay_run_id");
 
     private final Environment environment;

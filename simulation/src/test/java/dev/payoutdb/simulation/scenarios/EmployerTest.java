@@ -1,6 +1,7 @@
 package dev.payoutdb.simulation.scenarios;
 
 import static dev.payoutdb.testsupport.SetUp.computeSetUp;
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several employers, of which one has the home of the employer default, and one has the other shard. */
 class EmployerTest extends PayFileScenario {
@@ -177,6 +179,32 @@ class EmployerTest extends PayFileScenario {
         assertThat(runClient(client.setDryRun()).reply().getFile().getState()).isEqualTo(State.PASSED);
 
         assertThat(payAs(NEAR, declareRun("january"), BOB, CYD).countCommittedRows())
+                .isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A payment claim is never released", withExceptions = AssertionError.class)
+    void keepsNoClaimOfASealThatFailedMidway() {
+        runSetUp(() -> {
+            startPayroll(1);
+            // The probes have no rows, so the shard fails only after it has shown that it accepts claims.
+            PacketFilter claims =
+                    network.dropPackets(packet -> packet.envelope().getShard() == OTHER_SHARD
+                            && packet.envelope()
+                                            .getWageQuery()
+                                            .getRequest()
+                                            .getClaimPayments()
+                                            .getRowsCount()
+                                    > 0);
+            assertThat(payAs(NEAR, declareRun("january"), ANN, BOB)
+                            .reply()
+                            .getError()
+                            .getCode())
+                    .isEqualTo(Code.SHARD_UNAVAILABLE);
+            claims.remove();
+        });
+
+        assertThat(payAs(FAR, declareRun("january"), ANN, BOB).countCommittedRows())
                 .isEqualTo(2);
     }
 
