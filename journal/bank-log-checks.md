@@ -117,3 +117,11 @@ unless the bank is removed from the topology. A lookup need not list returns: th
 A shard trusts its cursor only once the second check has passed, and while it has no unaccepted missing receipt. Otherwise it reads the whole log after a restore, a power cut, an outage or a pause, at about 70,000 receipts a second.
 
 A lookup takes 1,000 receipts. A shard sends one every 5 minutes, or as many as it needs for one pass a day. The whole cluster sends at most two a second.
+
+## A payout that changes before its receipt is checked
+
+Seed 105193 had a receipt that the bank's log lacked, and nobody reported it. A lookup declined the payout and brought a change notice, both within the lag bound. A change of a declined payout supersedes its earlier ones, so the round for its
+acceptance skipped it. The next round had a base after its batch, and skipped it too. We first guessed that the notice had counted as the logged receipt, and then that any result supersedes the acceptance. Both were wrong.
+
+Checking the superseded change is no fix, because the receipt may be younger than the lag bound. So the base now stays until the last change is checked, but only for a key that no scan has shown, and only for a change after the batch.
+Without those conditions a busy shard would never advance its base. The position is kept in memory, so a failover in between can still skip that one receipt.

@@ -13,6 +13,7 @@ import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
 import dev.payoutdb.server.router.Result;
@@ -20,7 +21,9 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.external.BankFaults;
+import dev.payoutdb.simulation.external.SettlementBehavior;
 import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -200,6 +203,26 @@ class BankLogCheckTest extends ForcedScenario {
 
         assertThat(bank.findReceipt(key)).isNull();
         assertThat(listConditionCodes()).contains("unexplained_receipts");
+    }
+
+    @Test
+    void reportsAnUnloggedReceiptWhosePayoutChangesWithinTheLagBound() {
+        start(SEED, createConfig().set(Setting.SETTLEMENT_TIMEOUT_MS, 2_000));
+        proveOrder();
+        PayoutRequest request = createRequest();
+        bank.omitFromLog(request.getIdempotencyKey());
+        bank.settleLater(SettlementBehavior.createManual(BankCapabilities.ReceiptList.APPEND_ONLY));
+        String key = write(createSession(), request);
+        awaitState(key, PayoutState.SUBMITTED);
+        bank.settlePayout(key);
+        bank.returnPayout(key, "R06");
+        StoredPayout returned = awaitState(key, PayoutState.DECLINED);
+        cluster.runFor(LAG_MS / 4);
+        new Cancellations(cluster, operator).writeOffPayout(returned.getEvidence());
+
+        cluster.runFor(3 * CHECK_MS);
+
+        assertThat(listMissingKeys()).containsExactly(key);
     }
 
     @ParameterizedTest

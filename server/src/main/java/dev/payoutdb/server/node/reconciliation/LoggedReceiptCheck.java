@@ -73,6 +73,9 @@ final class LoggedReceiptCheck {
     /** The payouts of {@link #olderLoggedKeys} had their receipts at this position. */
     private long generationEndPosition;
 
+    /** The base stays until this position is checked, which has the last change of a receipt that no scan has shown. */
+    private long baseRetainedUntilPosition;
+
     private boolean running;
     private boolean awaitsScanPermit;
     private long nextScanAtMs = Long.MIN_VALUE;
@@ -205,11 +208,20 @@ final class LoggedReceiptCheck {
             storedReceipts.readSlice(afterIndex, endIndex, isSelected, (receipts, lastIndex) -> {
                 receipts.stream()
                         .filter(receipt -> receipt.batchPosition() > checkpoint.getBasePosition())
-                        .forEach(visitor);
+                        .forEach(receipt -> receipt.laterChangePosition()
+                                .ifPresentOrElse(
+                                        position -> deferIfUnlogged(receipt.idempotencyKey(), position),
+                                        () -> visitor.accept(receipt)));
                 commitLog.awaitAllApplied(() -> lastIndex.ifPresentOrElse(
                         index -> scope.schedule(1, () -> visitReceipts(index, isSelected, visitor, onFinished)),
                         onFinished));
             });
+        }
+
+        private void deferIfUnlogged(String idempotencyKey, long changePosition) {
+            if (!isLogged(hashKey(idempotencyKey))) {
+                baseRetainedUntilPosition = Math.max(baseRetainedUntilPosition, changePosition);
+            }
         }
 
         /** One scan in each lag bound limits the cost of a bank whose receipts often appear before visible ones. */
@@ -290,8 +302,12 @@ final class LoggedReceiptCheck {
 
         private void advanceCheckpoint() {
             running = false;
-            checkpoint = target;
-            storedCheckpoint = hasChanges ? target : storedCheckpoint;
+            checkpoint = target.getCheckedPosition() >= baseRetainedUntilPosition
+                    ? target
+                    : checkpoint.toBuilder()
+                            .setCheckedPosition(target.getCheckedPosition())
+                            .build();
+            storedCheckpoint = hasChanges ? checkpoint : storedCheckpoint;
             candidatesByTimeMs.headMap(targetTimeMs, true).clear();
             if (target.getCheckedPosition() >= generationEndPosition) {
                 olderLoggedKeys = newerLoggedKeys;

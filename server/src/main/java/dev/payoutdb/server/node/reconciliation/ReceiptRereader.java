@@ -102,7 +102,7 @@ final class ReceiptRereader {
         long afterIndex = Math.max(startIndex, rereadIndex);
         storedReceipts.readSlice(afterIndex, endIndex, _ -> true, (receipts, lastIndex) -> {
             List<StoredReceipt> recent = receipts.stream()
-                    .filter(receipt -> receipt.updatedAtMs() >= sinceMs)
+                    .filter(receipt -> receipt.isCurrent() && receipt.updatedAtMs() >= sinceMs)
                     .toList();
             if (!recent.isEmpty() || lastIndex.isEmpty()) {
                 lastLookupAtMs = OptionalLong.of(nowMs);

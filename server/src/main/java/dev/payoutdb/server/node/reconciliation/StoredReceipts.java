@@ -25,8 +25,20 @@ final class StoredReceipts {
     /** One lookup takes this many keys. */
     private static final int SLICE_ENTRY_COUNT = 1_000;
 
-    /** {@code batchPosition} is 0 if no batch of this shard caused the receipt, whose bank is then unknown. */
-    record StoredReceipt(String idempotencyKey, long batchPosition, long updatedAtMs, boolean reliesOnReturn) {}
+    /**
+     * {@code batchPosition} is 0 if no batch of this shard caused the receipt, whose bank is then unknown. {@code laterChangePosition} is
+     * present if the payout changed again after the change that was read, which may then precede the receipt.
+     */
+    record StoredReceipt(
+            String idempotencyKey,
+            long batchPosition,
+            long updatedAtMs,
+            boolean reliesOnReturn,
+            OptionalLong laterChangePosition) {
+        boolean isCurrent() {
+            return laterChangePosition.isEmpty();
+        }
+    }
 
     private final ShardContext context;
     private final Scope scope;
@@ -73,14 +85,16 @@ final class StoredReceipts {
         List<StoredReceipt> receipts = new ArrayList<>();
         for (IndexEntry entry : entries) {
             StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
+            boolean isCurrent = ChangeIndex.isCurrent(entry, payout);
             if (!payout.getReceiptId().isEmpty()
-                    && ChangeIndex.isCurrent(entry, payout)
+                    && (isCurrent || ChangeIndex.getPosition(entry) > payout.getBatchPosition())
                     && bank.contains(ReceiptLookups.getProvider(state, payout))) {
                 receipts.add(new StoredReceipt(
                         entry.idempotencyKey(),
                         payout.getBatchPosition(),
                         payout.getUpdatedAtMs(),
-                        FailureCheck.reliesOnReturn(payout)));
+                        FailureCheck.reliesOnReturn(payout),
+                        isCurrent ? OptionalLong.empty() : OptionalLong.of(payout.getChangePosition())));
             }
         }
         return receipts;

@@ -32,6 +32,11 @@ public final class ChangeIndex {
         return position << ORDINAL_BITS | MAX_ORDINAL;
     }
 
+    /** Returns the position of the record that caused {@code entry}. */
+    public static long getPosition(IndexEntry entry) {
+        return entry.position() >> ORDINAL_BITS;
+    }
+
     /** Adds a change of the payout whose key in UTF-8 is {@code idempotencyKey}. */
     public void recordUpdate(byte[] idempotencyKey, long position) {
         lastIndex = Math.max(lastIndex, position << ORDINAL_BITS) + 1;
@@ -41,7 +46,7 @@ public final class ChangeIndex {
 
     /** Returns whether {@code entry} is a change of {@code payout} that no later entry supersedes. */
     public static boolean isCurrent(IndexEntry entry, StoredPayoutOrBuilder payout) {
-        long position = entry.position() >> ORDINAL_BITS;
+        long position = getPosition(entry);
         boolean isRecoveredBody = (entry.position() & MAX_ORDINAL) == 0 && position != payout.getCommitPosition();
         return !isRecoveredBody && position >= payout.getChangePosition();
     }
