@@ -31,6 +31,8 @@ public enum Setting {
     FETCH_INTERVAL_MS(25, 0, 1_000),
     /** The least that a lagging follower gets beyond twice the log's growth while payouts arrive. 0 removes the limit. */
     CATCH_UP_RECORDS_PER_SECOND(3_000, 0, 100_000_000),
+    /** How long a follower that is far behind waits after the primary role has moved into its site. */
+    CATCH_UP_DELAY_MS(10_000, 0, 3_600_000),
     /** The size at which a message of log chunks, snapshot rows or receipts is closed. A reply has several. */
     PAGE_BYTES(1 << 20, 1, 2 << 20),
     /** Uncommitted records at which a primary refuses writes. */

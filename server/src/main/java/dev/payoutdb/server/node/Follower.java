@@ -8,6 +8,7 @@ import dev.payoutdb.core.proto.PrimaryAnnouncement;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.degradation.DegradationDetector;
 import dev.payoutdb.server.node.failover.FailureDetector;
+import dev.payoutdb.server.node.replication.CatchUpDelay;
 import dev.payoutdb.server.node.replication.LogFetcher;
 import dev.payoutdb.server.node.replication.SnapshotLoader;
 import dev.payoutdb.server.node.replication.WitnessFetcher;
@@ -27,6 +28,7 @@ final class Follower implements NodeRole, DegradationDetector.Host {
     private final ShardContext context;
     private final Scope scope;
     private final FailureDetector detector;
+    private final CatchUpDelay catchUpDelay;
     private final LogFetcher fetcher;
     private final WitnessFetcher witnessFetcher;
     private final DegradationDetector degradation;
@@ -43,10 +45,12 @@ final class Follower implements NodeRole, DegradationDetector.Host {
         this.scope = scope;
         degradation = new DegradationDetector(context, scope, this, detector);
         this.detector = detector;
+        catchUpDelay = new CatchUpDelay(context, this::suspectsPrimary);
         fetcher = new LogFetcher(
                 context,
                 scope,
                 snapshotLoader,
+                catchUpDelay,
                 () -> snapshotLoader.findSource().or(this::selectSource),
                 source -> source.equals(primary));
         witnessFetcher = new WitnessFetcher(context, scope, snapshotLoader, fetcher, this::suspectsPrimary);
@@ -66,6 +70,10 @@ final class Follower implements NodeRole, DegradationDetector.Host {
 
     LogFetcher getFetcher() {
         return fetcher;
+    }
+
+    boolean isCatchUpDelayed() {
+        return catchUpDelay.isActive();
     }
 
     Degradation getDegradation() {
@@ -94,6 +102,9 @@ final class Follower implements NodeRole, DegradationDetector.Host {
     boolean receiveAnnouncement(String sender, PrimaryAnnouncement received) {
 
         boolean isNewEpoch = received.getEpoch() > announcement.getEpoch();
+        if (isNewEpoch) {
+            catchUpDelay.observeEpoch(primary, sender, received.getHealth().getCommittedPosition());
+        }
         if (isNewEpoch
                 || (received.getEpoch() == announcement.getEpoch()
                         && received.getCompletedHeartbeat() > announcement.getCompletedHeartbeat())) {

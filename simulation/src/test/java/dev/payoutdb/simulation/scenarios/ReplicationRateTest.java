@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
+import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 
 /** Replication neither floods a slow link nor takes the primary's capacity from its commits. */
 class ReplicationRateTest extends Scenario {
+    private static final int LONG_GAP_PAYOUT_COUNT = 50;
+
     @SeededTest
     void sendsNoSecondCopyOfAReplyUntilTheFirstIsKnownToBeLost(long seed) {
         disableDelegatedClaims();
@@ -56,6 +59,45 @@ class ReplicationRateTest extends Scenario {
         writePayouts(30);
 
         assertThat(getStandbyLag()).as("payouts that the standby lacks").isLessThan(15);
+    }
+
+    @SeededTest
+    void delaysOnlyTheLongCatchUpInTheNewPrimarysSite(long seed) {
+        failOverWithLongGap(seed);
+        cluster.runFor(5_000);
+
+        assertThat(getAppliedPayoutCount(westReplica)).isZero();
+        assertThat(getAppliedPayoutCount(eastReplica)).isEqualTo(LONG_GAP_PAYOUT_COUNT);
+        cluster.runUntil(
+                "the replica in west is current",
+                7_000,
+                () -> getAppliedPayoutCount(westReplica) == LONG_GAP_PAYOUT_COUNT);
+    }
+
+    @SeededTest
+    void doesNotDelayAFollowerThatHearsNoPrimary(long seed) {
+        failOverWithLongGap(seed);
+        cluster.runFor(1_000);
+        network.dropPackets(matchTo(westReplica, MessageCase.PRIMARY_ANNOUNCEMENT));
+
+        cluster.runUntil(
+                "the replica in west is current",
+                3_000,
+                () -> getAppliedPayoutCount(westReplica) == LONG_GAP_PAYOUT_COUNT);
+    }
+
+    /** Promotes the standby in west. Replication resumes once the followers have heard of that. */
+    private void failOverWithLongGap(long seed) {
+        start(seed, new ClusterConfig().set(Setting.RECOVERY_POSITIONS_PER_SECOND, LONG_GAP_PAYOUT_COUNT));
+        PacketFilter stall = stallReplication();
+        writePayouts(LONG_GAP_PAYOUT_COUNT);
+        awaitPromotionAfter(firstPrimary::crash);
+        cluster.runFor(500);
+        stall.remove();
+    }
+
+    private static long getAppliedPayoutCount(Machine machine) {
+        return machine.getNode().getStatus().getAppliedPayoutCount();
     }
 
     /** Leaves the followers 200 payouts behind, with the witnesses as their only sources. */

@@ -40,6 +40,7 @@ public final class LogFetcher {
     private final Supplier<Optional<String>> sourceSelector;
     private final Predicate<String> isPrimary;
     private final SnapshotLoader snapshotLoader;
+    private final CatchUpDelay delay;
     private Cancellable nextFetch = () -> {};
     private boolean awaitingReply;
     private boolean madeProgress;
@@ -66,12 +67,14 @@ public final class LogFetcher {
             ShardContext context,
             Scope scope,
             SnapshotLoader snapshotLoader,
+            CatchUpDelay delay,
             Supplier<Optional<String>> sourceSelector,
             Predicate<String> isPrimary) {
         this.isPrimary = isPrimary;
         this.context = context;
         this.scope = scope;
         this.snapshotLoader = snapshotLoader;
+        this.delay = delay;
         this.sourceSelector = sourceSelector;
         requestIds = new RequestIds(context.environment().createRandomId());
         maxBytes = context.getPageBytes();
@@ -123,7 +126,7 @@ public final class LogFetcher {
     }
 
     boolean hasApplyCapacity() {
-        return context.getLog().getCommittedPosition()
+        return !delay.isActive() && context.getLog().getCommittedPosition()
                         - context.getState().getApplied().getPosition()
                 < MAX_UNAPPLIED_POSITIONS;
     }
