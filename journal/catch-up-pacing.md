@@ -47,3 +47,31 @@ timeout did not stop the queue from growing.
 Now a timeout sends a probe, which asks for no chunks. Replies share one connection, so if the probe's arrives first, the earlier one is lost. Fetches
 also shrink until a reply takes about 750 ms. With the same limit, all four followers advanced in each of 15 intervals of 5 s: by about 290 positions
 a second in west, where the stream is compressed, and 100 in east.
+
+## A delay after a region's loss
+
+After a region's loss, each shard's last follower caught up as soon as its primary was active. That takes as much CPU time as the recovery, on a machine whose own standbys were still recovering or working off their held writes.
+The pacing does not see that: the commits are timed on another machine, and twice the growth of a log that takes a backlog is nearly full speed. The follower also became the standby, and ran its warm-up.
+
+| Option | Verdict |
+|---|---|
+| A lower priority for the follower's threads | An unprivileged process cannot raise it again. |
+| Ask the witnesses whether other shards are recovering | Not built. A witness knows only its group, and not the machines. |
+| **Wait for `catch_up_delay_ms` once the role has moved into the follower's site** (`CatchUpDelay`) | Chosen. It applies only to a lag of over 200,000 positions. After a single crash, the followers in the old site catch up as before. |
+
+Six shards lost their region four times on the same machines, alternately with and without the delay. Each had a gap of about 510,000, 3,000 payouts and 4,200 reads a second, and a quarter of the payouts were in pay runs.
+Each west machine had two standbys and two followers on 6 cores. These runs had no history check.
+
+| Seconds from the loss | 10 s | None | 10 s | None |
+|---|---|---|---|---|
+| The last sign-off | 9.0 | 7.3 | 8.5 | 7.2 |
+| The last shard pays | Not measured | 10.4 | 9.8 | 9.8 |
+| The home shard, from its sign-off to paying | Not measured | 4.1 | 1.8 | 2.9 |
+| **The bank has the backlog** | **14** | 18 | **13** | 16 |
+| Cores of a follower in the first 10 s | | 0.59 | 0.15 | 0.59 |
+| Primaries answer under a fifth of the reads | | 21 | 29 | 20 |
+| Reads of the first 15 s without an answer | | 14% | 19% | 8% |
+
+**The sign-offs did not gain.** The first run was limited by its copies, and in the third the hypervisor withheld 32% of the slowest machine and 25% of a generator's. With six shards the promotions are also close together,
+so that few catch-ups overlap a recovery. The backlog was paid 3 to 4 s earlier, and the primaries served the reads 8 s longer, at a median of 13 ms instead of 11. Paying comes first, so the delay is on.
+In the first run, one generator started 16 s late, which made the gaps 5% smaller and lost its figures.

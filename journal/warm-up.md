@@ -58,3 +58,17 @@ The settings `router_warm_up_requests` and `router_warm_up_wait_ms` change the w
 On SIGTERM, a router stops accepting connections, and answers the next request on each open one with `Connection: close`. It closes
 connections that stay idle for 1 s, and gives the requests in progress 12 s. Only a request that is sent at the instant of such a close
 loses its reply. The SDK repeats it on another router.
+
+## Less inlining
+
+At [full size](payday-at-full-size.md), C2 took 15 of the 41 cores of the cold west routers after a region's loss, in spite of the warm-up. Two routers on separate machines each got 12,600 reads and 9,000 payouts a second, four times.
+One had the nodes' inlining limits and an initial heap of 1 GiB, and they swapped after two runs. The first machine was the slower.
+
+| CPU seconds | First machine: default | Limited | Second machine: default | Limited |
+|---|---|---|---|---|
+| C2, in the load's first 30 s | 11.1, 6.9 | 3.2, 3.6 | 6.2, 6.7 | 2.4, 2.6 |
+| C2 of the west router, in the 20 s after the loss | 10.3 | 4.5 | 7.6 | |
+| The loops, in 70 steady seconds | 98.3, 98.6 | 102.4, 98.3 | 80.0, 81.4 | 77.9, 80.7 |
+| Collections of the west router, in those 20 s | 3.8 | 4.2 | 2.8 | |
+
+The limits are kept. The larger heap gained nothing, and is not. A race in the sampler lost the other figures of the west routers.

@@ -497,7 +497,9 @@ public final class Node implements ReadHost, FailureDetector.Host {
 
     /** Returns whether this is the standby, neither a failover nor a reload has begun, and no other recovery may need its machine. */
     public boolean isIdleStandby() {
-        return getRole() == NodeStatus.Role.STANDBY && !context.stateMachine().isInFailover() && !(role instanceof Follower follower && follower.isCatchUpDelayed());
+        return getRole() == NodeStatus.Role.STANDBY
+                && !context.stateMachine().isInFailover()
+                && !(role instanceof Follower follower && follower.isCatchUpDelayed());
     }
 
     private NodeStatus.Role getRole() {

@@ -25,7 +25,8 @@ public final class CatchUpDelay {
      * @param oldPrimary the primary of the last announced epoch, or an empty string
      */
     public void observeEpoch(String oldPrimary, String newPrimary, long committedPosition) {
-        boolean hasMovedHere = !oldPrimary.isEmpty() && !context.isInOwnSite(oldPrimary) && context.isInOwnSite(newPrimary);
+        boolean hasMovedHere =
+                !oldPrimary.isEmpty() && !context.isInOwnSite(oldPrimary) && context.isInOwnSite(newPrimary);
         boolean exceedsOneSecond = committedPosition - context.getLog().getCommittedPosition()
                 > context.getSetting(Setting.RECOVERY_POSITIONS_PER_SECOND);
         endMs = hasMovedHere && exceedsOneSecond

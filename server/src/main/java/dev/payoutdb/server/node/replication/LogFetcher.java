@@ -126,9 +126,10 @@ public final class LogFetcher {
     }
 
     boolean hasApplyCapacity() {
-        return !delay.isActive() && context.getLog().getCommittedPosition()
-                        - context.getState().getApplied().getPosition()
-                < MAX_UNAPPLIED_POSITIONS;
+        return !delay.isActive()
+                && context.getLog().getCommittedPosition()
+                                - context.getState().getApplied().getPosition()
+                        < MAX_UNAPPLIED_POSITIONS;
     }
 
     /** Fetches again if the last reply was of no use. Until this call or its timeout, an overtaken fetcher spares the primary. */
