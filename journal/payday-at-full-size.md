@@ -196,3 +196,21 @@ In the first 25 s of each full run, when every process was cold, two to four sha
 1. Does the release's commit hold the target on 40 shards, also with a share of the payouts in pay runs? One machine has 32 cores, and the peak used 79.
 2. In run 4, why did reads fail and writes wait for 45 s after the region's loss, and why did cold shards fail over? Both need machines that are lost, or that run short of cores, independently.
    Rehearsals with 6 shards on 63 cores give each machine the same load as the full layout.
+
+### The rehearsals
+
+Six shards on 15 machines with 63 cores had 3,000 payouts and 4,200 reads a second each. A quarter of the payouts were in pay runs of the employer `default`. The first rehearsal, on f384d79d, passed the history check for 4,172,930 payouts.
+Its crash paid again after 4.2 s at most. After the region's loss, the shards signed off after 3.2 to 10.1 s. [Four more losses](catch-up-pacing.md#a-delay-after-a-regions-loss) compared two changes.
+
+| What run 4 showed | Finding | Change |
+|---|---|---|
+| 43% of the reads failed after the region's loss. | Of those 1.29 million, the routers refused 31,000. The generators dropped 974,000 at their limit in flight, and 284,000 got no reply, mostly after 10 s without a free connection. With followers 170 s behind, no node may answer any read until its shard has recovered. So 200,000 reads a second must wait somewhere, and the share that fails follows the recovery's time: 5 to 19% in the rehearsals. | None in the routers' hold. A longer one occupies the clients' connections, and a shorter one refuses the same reads. |
+| Writes took 10 to 37 s for 45 s. | A batch's reply waits for its slowest shard, although its other payouts are paid meanwhile. That shard must recover, and then work off all held writes with cold code. Its loop ran for 35 to 50% of the time, and waited for a core as long. | [The other followers wait](catch-up-pacing.md#a-delay-after-a-regions-loss) before they catch up. |
+| The west routers were cold. | C2 and the collector took 0.5 to 0.9 cores of a router. | [Less inlining](warm-up.md#less-inlining) halves C2's part. |
+| Cold shards failed over without a fault. | None did in five cold starts. In one, two primaries' heartbeats took 0.6 to 1.3 s for 11 s, where the limit is 1.44 s. Their machine's six nodes were compiling, and a loop got a third of a core. | None. We guessed that turns of 1,000 writes caused it. But on a cold primary with a third of a core, writes were 7% of the loop's samples, and the largest item was the application, with 20%. A longer timeout would slow every failover. |
+| A receipt took 0.95 s at the peak. | `max_in_flight_payouts` was raised afterwards, in 2efa24cb. Six shards cannot show the effect. | None |
+
+**The home shard is the last.** Its gap also has the runs' rows, and its backlog has their admissions. In four of the five losses it was the last to pay, or to sign off.
+**A single probe overstates a failover.** The home shard's probe timed out just at the promotion, and its retry queued behind the backlog: 18.0 s, where another new payout had arrived by 12.7 s. The time is now that of the first among the probes and each epoch's first commits.
+
+`bench load` cannot send the runs of many employers: a key and its account would need the same employer's prefix, and the generator draws them independently. That was not built.
