@@ -64,7 +64,7 @@ a destination with so many claims that they are indexed by amount, old disks tha
 
 ### The four gaps of that rule
 
-Each became a test, and each paid twice in the simulation. So did two more: a primary whose clock is behind the time of the loss, and a part that inherits its run's period. All six came from comparing times at each later
+Each became a test, in which the simulation admitted both versions of the wage. So it did in two more: a primary whose clock is behind the time of the loss, and a part that inherits its run's period. All six came from comparing times at each later
 collision, with a limit of one hour that nothing justified.
 
 | Option | Result |
