@@ -61,4 +61,17 @@ public final class PayFileTexts {
             case TOO_LATE -> "%s cannot correct %s. %s".formatted(key, earlier, finding.getCause());
         };
     }
+
+    /** Returns how a program that has declared no file gets past a finding of {@code kind}. */
+    static String getRemedy(PayFileFinding.Kind kind) {
+        return switch (kind) {
+            case REPEATED_WAGE ->
+                "If these are new wages, send allow_repeated_wages, or declare the run's whole file and confirm it.";
+            case CANCELLED_RUN ->
+                "Declare the run's whole file: with corrects if it corrects the cancelled run, after closing that run if no corrected file will follow, and otherwise confirm it.";
+            case TOO_LATE -> "Declare the run's whole file without that row.";
+            case CHANGED_RUN, REASSIGNED_KEY, RESPELLED_KEY, UNRECOGNIZED ->
+                "If these are new wages, declare the run's whole file and confirm it.";
+        };
+    }
 }

@@ -258,11 +258,12 @@ final class PayoutAdmission {
                     ? convertError(run.getError())
                     : RouterError.createFileRefusal(
                             run.getRefusedFile(),
-                            "No new payout of this request and pay run was stored, because the run has findings. %s If these are new wages, send allow_repeated_wages, or declare the run's whole file and confirm it."
-                                    .formatted(
-                                            run.hasFirstFinding()
-                                                    ? PayFileTexts.describeFinding(run.getFirstFinding())
-                                                    : "They have expired."));
+                            "No new payout of this request and pay run was stored, because the run has findings. "
+                                    + (run.hasFirstFinding()
+                                            ? PayFileTexts.describeFinding(run.getFirstFinding()) + " "
+                                                    + PayFileTexts.getRemedy(run.getFirstFinding()
+                                                            .getKind())
+                                            : "They have expired. Declare the run's whole file."));
             run.getRefusedIndexesList().forEach(rowIndex -> refuse(indexes.get(rowIndex), refusal));
         }
     }

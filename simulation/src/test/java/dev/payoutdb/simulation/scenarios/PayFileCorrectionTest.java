@@ -395,4 +395,17 @@ class PayFileCorrectionTest extends PayFileScenario {
                 .as("committed rows of %s", outcome)
                 .isOne();
     }
+
+    @Test
+    void advisesNoWaiverForUndeclaredRowsOfACancelledRun() {
+        startPayroll(1);
+        cancelPartlyPaidRun("january", CYD, BOB);
+
+        assertThat(submitRows("february", BOB.withAmount(1)).getFirst())
+                .isInstanceOfSatisfying(
+                        Result.Failure.class,
+                        failure -> assertThat(failure.error().message())
+                                .contains("after closing that run")
+                                .doesNotContain("allow_repeated_wages"));
+    }
 }
