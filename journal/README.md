@@ -76,6 +76,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Reading the bank's log at ten times the load](scan-fingerprints.md)
 - [Reading the bank's log faster than its cursors allow](log-read-ahead.md)
 - [The audit reads through the adapter](audit-through-adapter.md)
+- [Reading the bank's whole log once](whole-log-reads.md)
 
 ## Payouts and payrolls
 
