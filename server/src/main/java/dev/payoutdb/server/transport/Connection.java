@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Timeouts count the network's ticks instead of elapsed time, so a pause of this process closes nothing. Each end
  * sends a keepalive when it has been idle, and any received byte resets the timeout, so a slow transfer survives.
  *
- * <p>A connection that carries gaps has its socket, TLS, compression and parsing on a bulk thread. The fields of this class belong to the
+ * <p>A connection that carries gaps or a compressed log has its socket, TLS, compression and parsing on a bulk thread. The fields of this class belong to the
  * network's loop in either case. See journal/gap-copy.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation ends in the close listener.
@@ -98,7 +98,7 @@ final class Connection {
 
     private void startTls(boolean isClient, String peer, Lane lane) {
         SslHandler tls = network.getIdentity().createHandler(channel.alloc(), isClient);
-        bulkCodec = network.carriesGaps(peer, lane) ? new FrameCodec() : null;
+        bulkCodec = network.needsBulkThread(peer, lane) ? new FrameCodec() : null;
         channel.pipeline()
                 .addLast(
                         tls,

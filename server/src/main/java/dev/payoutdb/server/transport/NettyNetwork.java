@@ -222,8 +222,14 @@ public final class NettyNetwork implements Network {
         return admitted;
     }
 
-    /** Returns whether the {@code lane} to {@code peer} carries whole gaps, which is so between a node and a witness. */
-    boolean carriesGaps(String peer, Lane lane) {
+    /**
+     * Returns whether the {@code lane} to {@code peer} needs a bulk thread. Between a node and a witness it carries whole gaps, and between
+     * the nodes of two sites it compresses the whole log. See journal/primary-loop.md.
+     */
+    boolean needsBulkThread(String peer, Lane lane) {
+        if (hasKind(processName, ProcessKind.NODE) && hasKind(peer, ProcessKind.NODE)) {
+            return lane == Lane.REPLICATION && isInOtherSite(peer);
+        }
         return lane != Lane.CONTROL
                 && ((hasKind(processName, ProcessKind.NODE) && hasKind(peer, ProcessKind.WITNESS))
                         || (hasKind(processName, ProcessKind.WITNESS) && hasKind(peer, ProcessKind.NODE)));
