@@ -183,8 +183,9 @@ final class ProcessPoller {
 
     private ProcessView createView(ProcessSpec process) {
         Peer peer = getPeer(process.name());
-        boolean current =
-                !peer.silent && peer.reportedAtMs >= environment.loop().monotonicMillis() - MAX_RELAYED_AGE_MS;
+        // An assessment needs this router's own report, also if a pause has made the round long.
+        boolean current = process.name().equals(environment.processName())
+                || (!peer.silent && peer.reportedAtMs >= environment.loop().monotonicMillis() - MAX_RELAYED_AGE_MS);
         return current
                 ? new ProcessView(
                         process,

@@ -103,6 +103,20 @@ class ProcessPollerTest {
                 .containsOnlyKeys("node-7", "west");
     }
 
+    @Test
+    void keepsTheOwnReportOfARouterThatWasPausedDuringARound() {
+        receivers.keySet().forEach(name -> receivers.put(name, (_, _) -> {}));
+        Future<List<ProcessView>> views = pollers.get("east").pollProcesses();
+
+        loop.nowMs += 8_000;
+        loop.tasks.values().forEach(tasks -> tasks.forEach(Runnable::run));
+
+        assertThat(views.result())
+                .filteredOn(ProcessView::isReachable)
+                .extracting(ProcessView::getName)
+                .containsExactly("east");
+    }
+
     @CanIgnoreReturnValue
     private Map<String, ProcessView> pollProcesses(String router) {
         Future<List<ProcessView>> views = pollers.get(router).pollProcesses();
