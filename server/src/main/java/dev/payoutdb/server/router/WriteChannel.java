@@ -37,10 +37,10 @@ final class WriteChannel {
     /** A round trip to another site takes ten times as long, and delegated claims make smaller batches. */
     private static final int MAX_REMOTE_IN_FLIGHT_BATCHES = 1_024;
 
-    private static final int MAX_IN_FLIGHT_WRITES = 8_000;
+    /** Large requests leave this fraction of the congestion window to small ones. */
+    private static final int SMALL_REQUEST_RESERVE_DIVISOR = 8;
 
-    /** Leaves room for small requests. */
-    private static final int MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS = 7_000;
+    private static final int MIN_BATCHES_PER_WINDOW = 4;
 
     /** Only large payouts reach this limit. Further writes wait in the router, where a timeout costs the primary nothing. */
     private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
@@ -56,6 +56,9 @@ final class WriteChannel {
     private static final long TICK_MS = 50;
     private static final long FIRST_RESEND_MS = 1_000;
     private static final long MAX_RESEND_MS = 2_000;
+
+    /** Slow replies postpone a resend to twice their delay, up to this. */
+    private static final long MAX_CONGESTED_RESEND_MS = 4_000;
     /** The shard is polled when a reply is this late, in case its primary was replaced. */
     private static final long REFRESH_AFTER_MS = 500;
 
@@ -79,6 +82,13 @@ final class WriteChannel {
 
         long epoch;
         long sentAtMs;
+
+        /** When the first copy for {@link #epoch} was sent. A reply may answer that one. */
+        long firstSentAtMs;
+
+        /** The writes in flight at {@link #firstSentAtMs}, or 0 if the target was a candidate, whose delay shows no congestion. */
+        int firstInFlightWriteCount;
+
         long resendAtMs;
 
         /** The time that a slow primary may need for this batch and those before it. */
@@ -105,9 +115,14 @@ final class WriteChannel {
     private final SequencedMap<QueueKey, ArrayDeque<WriteSequence.Run>> queues = new LinkedHashMap<>();
 
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
+    private final CongestionWindow window = new CongestionWindow();
     private int inFlightWriteCount;
     private long inFlightBytes;
     private long lastReplyDelayMs;
+
+    /** The last delay that {@link #window} has recorded, or 0 if no write was waiting for it. */
+    private long congestionDelayMs;
+
     private long nextFlushAtMs = Long.MIN_VALUE;
     private final RequestIds requestIds;
     private final CoalescingTimer flushTimer;
@@ -166,15 +181,16 @@ final class WriteChannel {
 
     private void sendQueuedRuns() {
         WriteTarget target = directory.findWriteTarget(shard);
+        int writeLimit = window.getWriteLimit();
         int skippedCount = 0;
         while (target != null
                 && skippedCount < queues.size()
                 && inFlight.size() < getBatchLimit(target)
-                && inFlightWriteCount < MAX_IN_FLIGHT_WRITES
+                && inFlightWriteCount < writeLimit
                 && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
             Map.Entry<QueueKey, ArrayDeque<WriteSequence.Run>> queue = queues.pollFirstEntry();
             if (queue.getKey().hasLargeRequests()
-                    && (inFlightWriteCount >= MAX_IN_FLIGHT_WRITES_FOR_LARGE_REQUESTS
+                    && (inFlightWriteCount >= writeLimit - writeLimit / SMALL_REQUEST_RESERVE_DIVISOR
                             || inFlightBytes >= MAX_IN_FLIGHT_BYTES_FOR_LARGE_REQUESTS)) {
                 queues.put(queue.getKey(), queue.getValue());
                 skippedCount++;
@@ -198,13 +214,14 @@ final class WriteChannel {
     /** Takes first the runs whose reply can precede their timeout. In a long queue, every run would otherwise leave too late. */
     private List<WriteSequence.Run> takeRuns(ArrayDeque<WriteSequence.Run> queue) {
         long minDeadlineMs = loop.monotonicMillis() + 2 * lastReplyDelayMs;
+        int maxWriteCount = Math.clamp(window.getWriteLimit() / MIN_BATCHES_PER_WINDOW, WriteSequence.MAX_RUN_SIZE, MAX_BATCH_SIZE);
         int uncheckedCount = queue.size();
         List<WriteSequence.Run> runs = new ArrayList<>();
         int writeCount = 0;
         long byteCount = 0;
         while (!queue.isEmpty()
                 && byteCount < MAX_BATCH_BYTES
-                && writeCount + queue.getFirst().writes().size() <= MAX_BATCH_SIZE) {
+                && writeCount + queue.getFirst().writes().size() <= maxWriteCount) {
             WriteSequence.Run run = queue.removeFirst();
             if (uncheckedCount-- > 0
                     && run.writes().getFirst().owner.getDeadlineMs() < minDeadlineMs
@@ -260,6 +277,21 @@ final class WriteChannel {
         inFlightBytes -= batch.byteCount;
     }
 
+    private void recordDelay(Batch batch) {
+        if (batch.firstInFlightWriteCount > 0) {
+            long nowMs = loop.monotonicMillis();
+            window.recordDelay(batch.firstSentAtMs, nowMs, batch.firstInFlightWriteCount);
+            congestionDelayMs = queues.isEmpty() ? 0 : nowMs - batch.firstSentAtMs;
+        }
+    }
+
+    /** Returns how many writes this channel can finish in {@code durationMs}. There is no limit unless they wait for a slow primary. */
+    long estimateCapacity(long durationMs) {
+        return queues.isEmpty() || congestionDelayMs < CongestionWindow.TARGET_DELAY_MS / 2
+                ? Long.MAX_VALUE
+                : window.getWriteLimit() * durationMs / CongestionWindow.TARGET_DELAY_MS;
+    }
+
     private static void finishRuns(List<WriteSequence.Run> runs) {
         runs.forEach(run -> run.sequence().finishRun(run));
     }
@@ -268,7 +300,14 @@ final class WriteChannel {
         if (batch.epoch != target.epoch() || batch.path.isEmpty()) {
             batch.usedPaths.clear();
         }
-        long resendDelayMs = batch.usedPaths.add(target.path()) ? FIRST_RESEND_MS : MAX_RESEND_MS;
+        if (batch.epoch != target.epoch()) {
+            batch.firstSentAtMs = loop.monotonicMillis();
+            batch.firstInFlightWriteCount = target.epoch() > directory.getEpoch(shard) ? 0 : inFlightWriteCount;
+        }
+        long resendDelayMs = Math.clamp(
+                2 * congestionDelayMs,
+                batch.usedPaths.add(target.path()) ? FIRST_RESEND_MS : MAX_RESEND_MS,
+                MAX_CONGESTED_RESEND_MS);
         batch.path = target.path();
         batch.epoch = target.epoch();
         batch.sentAtMs = loop.monotonicMillis();
@@ -349,6 +388,9 @@ final class WriteChannel {
             Batch batch = batches.next();
             if (batch.runs.stream().allMatch(WriteSequence.Run::isFinished)) {
                 releaseBatch(batch);
+                if (loop.monotonicMillis() - batch.firstSentAtMs > CongestionWindow.TARGET_DELAY_MS && directory.isWritable(shard)) {
+                    recordDelay(batch);
+                }
                 finished.addAll(batch.runs);
                 batches.remove();
             }
@@ -368,6 +410,7 @@ final class WriteChannel {
             inFlight.remove(reply.getRequestId());
             releaseBatch(batch);
             lastReplyDelayMs = loop.monotonicMillis() - batch.sentAtMs;
+            recordDelay(batch);
             deliverResults(batch.writes, reply, RelayNetwork.getPeer(path));
             finishRuns(batch.runs);
             scheduleFlush();

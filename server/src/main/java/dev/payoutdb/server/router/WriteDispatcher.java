@@ -52,12 +52,21 @@ final class WriteDispatcher {
     boolean admitWrite(PendingWrite write) {
         if (pendingCount >= MAX_PENDING_COUNT
                 || pendingBytes >= MAX_PENDING_BYTES
-                || pendingCountByShard[write.claimShard] >= MAX_PENDING_COUNT_PER_SHARD
-                || pendingCountByShard[write.accountShard] >= MAX_PENDING_COUNT_PER_SHARD) {
+                || isShardFull(write.claimShard)
+                || isShardFull(write.accountShard)) {
             return false;
         }
         countWrite(write, 1);
         return true;
+    }
+
+    /** A write that would wait for over half of {@code write_timeout_ms} is refused at once, before its claim costs the primary anything. */
+    private boolean isShardFull(int shard) {
+        long maxWaitMs = environment.getSetting(Setting.WRITE_TIMEOUT_MS) / 2;
+        int count = pendingCountByShard[shard];
+        return count >= MAX_PENDING_COUNT_PER_SHARD
+                || count >= claimChannels.get(shard).estimateCapacity(maxWaitMs)
+                || count >= payoutChannels.get(shard).estimateCapacity(maxWaitMs);
     }
 
     /** Leaves the claim of {@code write} to its account's primary, if that shares another site with the key's primary. */

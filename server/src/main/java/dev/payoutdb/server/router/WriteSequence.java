@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * for its reply, so that no resend can reorder them.
  */
 final class WriteSequence {
-    private static final int MAX_RUN_SIZE = 250;
+    static final int MAX_RUN_SIZE = 250;
 
     /** Consecutive writes of a sequence. */
     record Run(WriteSequence sequence, List<PendingWrite> writes) {

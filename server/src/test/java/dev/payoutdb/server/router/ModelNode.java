@@ -48,6 +48,9 @@ final class ModelNode implements StateView, ReadHost {
     /** The rate at which write requests are processed, or 0 for no limit. */
     int writeBytesPerMs;
 
+    /** The time that each claim and each payout takes, in addition. */
+    int msPerWrite;
+
     private long busyUntilMs = Long.MIN_VALUE;
 
     private final VirtualRuntime runtime;
@@ -157,12 +160,14 @@ final class ModelNode implements StateView, ReadHost {
     }
 
     private void receiveEnvelope(String peer, Envelope request) {
-        if (writeBytesPerMs == 0 || !request.hasWriteRequest()) {
+        int durationMs = msPerWrite * (request.getClaimRequest().getClaimsCount() + request.getWriteRequest().getWritesCount())
+                + (writeBytesPerMs == 0 || !request.hasWriteRequest() ? 0 : request.getSerializedSize() / writeBytesPerMs);
+        if (durationMs == 0 && (writeBytesPerMs == 0 || !request.hasWriteRequest())) {
             answerRequest(peer, request);
             return;
         }
         long nowMs = environment.loop().monotonicMillis();
-        busyUntilMs = Math.max(busyUntilMs, nowMs) + request.getSerializedSize() / writeBytesPerMs;
+        busyUntilMs = Math.max(busyUntilMs, nowMs) + durationMs;
         environment.loop().schedule(busyUntilMs - nowMs, () -> answerRequest(peer, request));
     }
 
