@@ -214,7 +214,8 @@ final class WriteChannel {
     /** Takes first the runs whose reply can precede their timeout. In a long queue, every run would otherwise leave too late. */
     private List<WriteSequence.Run> takeRuns(ArrayDeque<WriteSequence.Run> queue) {
         long minDeadlineMs = loop.monotonicMillis() + 2 * lastReplyDelayMs;
-        int maxWriteCount = Math.clamp(window.getWriteLimit() / MIN_BATCHES_PER_WINDOW, WriteSequence.MAX_RUN_SIZE, MAX_BATCH_SIZE);
+        int maxWriteCount =
+                Math.clamp(window.getWriteLimit() / MIN_BATCHES_PER_WINDOW, WriteSequence.MAX_RUN_SIZE, MAX_BATCH_SIZE);
         int uncheckedCount = queue.size();
         List<WriteSequence.Run> runs = new ArrayList<>();
         int writeCount = 0;
@@ -388,7 +389,8 @@ final class WriteChannel {
             Batch batch = batches.next();
             if (batch.runs.stream().allMatch(WriteSequence.Run::isFinished)) {
                 releaseBatch(batch);
-                if (loop.monotonicMillis() - batch.firstSentAtMs > CongestionWindow.TARGET_DELAY_MS && directory.isWritable(shard)) {
+                if (loop.monotonicMillis() - batch.firstSentAtMs > CongestionWindow.TARGET_DELAY_MS
+                        && directory.isWritable(shard)) {
                     recordDelay(batch);
                 }
                 finished.addAll(batch.runs);

@@ -160,8 +160,12 @@ final class ModelNode implements StateView, ReadHost {
     }
 
     private void receiveEnvelope(String peer, Envelope request) {
-        int durationMs = msPerWrite * (request.getClaimRequest().getClaimsCount() + request.getWriteRequest().getWritesCount())
-                + (writeBytesPerMs == 0 || !request.hasWriteRequest() ? 0 : request.getSerializedSize() / writeBytesPerMs);
+        int durationMs = msPerWrite
+                        * (request.getClaimRequest().getClaimsCount()
+                                + request.getWriteRequest().getWritesCount())
+                + (writeBytesPerMs == 0 || !request.hasWriteRequest()
+                        ? 0
+                        : request.getSerializedSize() / writeBytesPerMs);
         if (durationMs == 0 && (writeBytesPerMs == 0 || !request.hasWriteRequest())) {
             answerRequest(peer, request);
             return;

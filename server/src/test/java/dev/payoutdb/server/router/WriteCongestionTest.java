@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+
 /** A primary that takes 500 small payouts a second, half of whose time is for their claims, in virtual time. */
 class WriteCongestionTest {
     private static final int PRIMARY_RATE = 500;
@@ -67,7 +68,8 @@ class WriteCongestionTest {
                 .map(id -> createPayout(id, id, 100))
                 .toList();
         payoutCount += REQUEST_SIZE;
-        cluster.router.writePayouts(payouts, NO_TOKEN, response -> response.results().forEach(this::countResult));
+        cluster.router.writePayouts(
+                payouts, NO_TOKEN, response -> response.results().forEach(this::countResult));
     }
 
     private void countResult(Result<WrittenPayout> result) {
