@@ -40,4 +40,4 @@ Those stayed at 70,000 to 83,000, and [took further changes](front-end-cpu.md#on
 
 - A bank with a lag bound has each receipt read three times. At the peak that needs 36 to 45 pages and 24 submissions a second, and the bank allows 60 requests. The later reads then wait, as before, and a shard that runs one does not follow the log's end meanwhile.
 - `audit` still reads one page in each round trip: 10 minutes for 30 million receipts at 200 ms. It would have to take its marks from the database, in the order of the bank's log, before it reads.
-- The simulation's pages are too small to have marks, so it never reads ahead. `LogReadAheadTest` has marks out of order, a repeated ID, a failed proof, and adapters without `after=`.
+- The random runs of the simulation have too few receipts for marks, so they never read ahead. `ReadAheadScanTest` does, with a backlog of 14,000 payouts. Its first version only looked for another system's receipts, and missed a mutant that skips one entry of each continued page. `LogReadAheadTest` has marks out of order, a repeated ID, a failed proof, and adapters without `after=`.

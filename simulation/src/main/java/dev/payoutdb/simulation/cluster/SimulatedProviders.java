@@ -113,6 +113,11 @@ final class SimulatedProviders implements ProviderSource {
         }
 
         @Override
+        public void readReceiptLogAfter(String receiptId, Consumer<BankProvider.ReadResult> onResult) {
+            connection.readReceiptLogAfter(receiptId, result -> onResult.accept(filterReceipts(result)));
+        }
+
+        @Override
         public void probeBank(List<String> idempotencyKeys, Consumer<BankProvider.ReadResult> onResult) {
             connection.probeBank(idempotencyKeys, result -> onResult.accept(filterReceipts(result)));
         }

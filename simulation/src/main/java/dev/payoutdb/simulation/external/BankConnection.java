@@ -95,6 +95,11 @@ final class BankConnection implements BankProvider {
     }
 
     @Override
+    public void readReceiptLogAfter(String receiptId, Consumer<ReadResult> onResult) {
+        readReceipts(bank.getFaults(), () -> bank.readPageAfter(receiptId), onResult);
+    }
+
+    @Override
     public void probeBank(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         List<String> keys = List.copyOf(idempotencyKeys);
         readReceipts(
@@ -198,7 +203,7 @@ final class BankConnection implements BankProvider {
         } else if (world.random().drawChance(faults.throttleProbability())) {
             replyAfter(2 * drawOneWayMs(), onResult, new ReadResult.Throttled(0));
         } else {
-            world.scheduler().schedule(drawOneWayMs(), () -> replyAfter(drawOneWayMs(), onResult, read.get()));
+            world.scheduler().schedule(drawOneWayMs(), () -> replyAfter(drawOneWayMs() + bank.getReadLatencyMs(), onResult, read.get()));
         }
     }
 

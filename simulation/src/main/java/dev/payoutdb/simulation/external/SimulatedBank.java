@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.external;
 import static dev.payoutdb.simulation.runtime.Violation.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -86,6 +87,7 @@ public final class SimulatedBank {
     private boolean isHanging;
     private boolean throttlesSubmissions;
     private long logRetryAfterMs;
+    private long readLatencyMs;
     private long nextAnswerDelayMs;
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
@@ -674,6 +676,15 @@ public final class SimulatedBank {
         logRetryAfterMs = retryAfterMs;
     }
 
+    /** Adds {@code readLatencyMs} to the answer of each read. */
+    public void setReadLatencyMs(long readLatencyMs) {
+        this.readLatencyMs = readLatencyMs;
+    }
+
+    long getReadLatencyMs() {
+        return readLatencyMs;
+    }
+
     long getLogRetryAfterMs() {
         return logRetryAfterMs;
     }
@@ -815,6 +826,13 @@ public final class SimulatedBank {
         }
         return new BankProvider.ReadResult.Page(
                 receipts, isVisibleAt(index) ? Integer.toString(convertCursor(index)) : "");
+    }
+
+    BankProvider.ReadResult readPageAfter(String receiptId) {
+        world.trace().countPath("bank.log-page-after");
+        int index = Iterables.indexOf(
+                arrivals, arrival -> arrival.receipt().getReceiptId().equals(receiptId));
+        return readPage(index < 0 || listsNewestFirst ? "" : Integer.toString(index + 1));
     }
 
     private int findFirstIndex() {
