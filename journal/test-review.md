@@ -437,7 +437,7 @@ It read the removed lines of most tests and checks, and ran nothing. It found th
 | A delay in the simulation's sandbox incident hid two wrong answers. | The delay is gone, and the gateway [is fixed](simulation.md#five-failures-in-8000-seeds). |
 | `ApprovalTest` no longer repeated a refused amendment. | A new test does. |
 | With `--receipts-by-key`, each ledger's entries are matched against only one generator's history. For the others, a payout's own `ledger_ids` and the totals stand in. | It stays, because the whole check did not finish at 30 million payouts. |
-| The history check accepts a masked account number even from a bank that should not mask. | Open |
+| The history check accepts a masked account number even from a bank that should not mask. | Fixed: it asks the simulated bank's settings. |
 | With ACH files, the history check does not bound a payout's arrival for P4. | It stays, because a file leaves at its cut-off. |
 | Two limits in `BankBehaviorTest` grew, and `EmployerTest` lets a rerun under another employer pay once. | They stay, for the reasons above. |
 

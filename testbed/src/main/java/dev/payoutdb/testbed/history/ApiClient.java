@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.payoutdb.testbed.history.ApiModel.Account;
 import dev.payoutdb.testbed.history.ApiModel.Ledger;
 import dev.payoutdb.testbed.history.ApiModel.Payout;
+import dev.payoutdb.testbed.history.ApiModel.ProviderMasking;
 import dev.payoutdb.testbed.history.ApiModel.Receipt;
 import dev.payoutdb.testbed.history.ApiModel.Result;
 import dev.payoutdb.testbed.history.ApiModel.Results;
@@ -147,6 +148,13 @@ public final class ApiClient implements ClusterView {
                         ApiModel.JSON.constructType(Receipts.class))
                 .orElseThrow()
                 .receipts();
+    }
+
+    @Override
+    public boolean masksAccountNumbers() {
+        return provider.<ProviderMasking>send("/v1/settings", null, ApiModel.JSON.constructType(ProviderMasking.class))
+                .map(ProviderMasking::masksAccountNumbers)
+                .orElse(false);
     }
 
     /** Sends an operator action, and returns false if its precondition does not hold. */

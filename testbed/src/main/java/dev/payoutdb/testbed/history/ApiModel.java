@@ -181,6 +181,8 @@ public final class ApiModel {
         }
     }
 
+    public record ProviderMasking(boolean masksAccountNumbers) {}
+
     public record Receipt(
             String idempotencyKey,
             String accountId,

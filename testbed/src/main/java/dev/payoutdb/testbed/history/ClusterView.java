@@ -35,4 +35,7 @@ public interface ClusterView {
     void forEachReceipt(Consumer<Receipt> consumer);
 
     List<Receipt> lookUpReceipts(List<String> keys);
+
+    /** Returns whether the provider's settings say that its receipts show only the end of an account number. */
+    boolean masksAccountNumbers();
 }

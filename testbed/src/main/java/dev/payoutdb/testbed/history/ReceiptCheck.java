@@ -1,5 +1,7 @@
 package dev.payoutdb.testbed.history;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.testbed.history.ApiModel.Receipt;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,12 +42,16 @@ final class ReceiptCheck {
     private final LongSet foreignKeyHashes = new LongOpenHashSet();
     private final Histogram latencyMicros = new Histogram(3);
 
+    /** It is asked only at a masked number, because a bank that masks none need not have settings. */
+    private Supplier<Boolean> masksAccountNumbers = () -> false;
+
     ReceiptCheck(CheckContext context, FenceCheck fenceCheck) {
         this.context = context;
         this.fenceCheck = fenceCheck;
     }
 
     LatencySummary checkReceipts(ClusterView view) {
+        masksAccountNumbers = Suppliers.memoize(view::masksAccountNumbers);
         if (context.getOptions().receiptsByKey()) {
             context.getStores().forEach(store -> lookUpReceipts(store.getHistory(), view));
         } else {
@@ -114,7 +120,7 @@ final class ReceiptCheck {
                 || !KeySpace.matchesContent(
                         store.getHistory().getRequest(index),
                         receipt,
-                        receipt.destination().accountNumber().startsWith("*"))) {
+                        receipt.destination().accountNumber().startsWith("*") && masksAccountNumbers.get())) {
             context.report(
                     Promise.P1,
                     "a receipt differs from its request",

@@ -31,6 +31,7 @@ final class FakeCluster implements ClusterView {
     long promotedMicros;
     long signedOffMicros;
     long contradictionCount;
+    boolean masksAccountNumbers;
     UnaryOperator<List<Payout>> accountList = UnaryOperator.identity();
     UnaryOperator<List<Payout>> accountTotals = UnaryOperator.identity();
     UnaryOperator<List<Payout>> ledgerTotals = UnaryOperator.identity();
@@ -105,6 +106,11 @@ final class FakeCluster implements ClusterView {
     @Override
     public void forEachReceipt(Consumer<Receipt> consumer) {
         receipts.forEach(consumer);
+    }
+
+    @Override
+    public boolean masksAccountNumbers() {
+        return masksAccountNumbers;
     }
 
     @Override

@@ -322,6 +322,17 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsAMaskedReceiptOnlyFromAProviderThatDeclaresMasking() {
+        Destination masked = cluster.payouts.get(getKey(ON_PRIMARY)).destination();
+        cluster.receipts.set(ON_PRIMARY, withField(cluster.receipts.get(ON_PRIMARY), "destination", masked));
+        assertViolation(Promise.P1, "receipt differs from its request");
+
+        cluster.masksAccountNumbers = true;
+
+        assertThat(checkHistory().violations()).isEmpty();
+    }
+
+    @Test
     void findsReceiptWithOtherContent() {
         cluster.receipts.set(0, withField(cluster.receipts.getFirst(), "currency", "CHF"));
         assertViolation(Promise.P1, "receipt differs from its request");
