@@ -1065,7 +1065,7 @@ paths:
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/OrderedRequest'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/ResumeRequest'}}}
       responses:
         '200':
           description: Committed.
@@ -2431,6 +2431,27 @@ components:
       required: [reason]
       properties:
         reason: {$ref: '#/components/schemas/ReasonText'}
+    ResumeRequest:
+      type: object
+      additionalProperties: false
+      required: [reason]
+      properties:
+        reason: {$ref: '#/components/schemas/ReasonText'}
+        expected_version:
+          description: The `pause_version` that the caller read. The request then undoes no later pause, however long it is delayed.
+          type: integer
+          minimum: 0
+        confirm_undelivered:
+          description: >-
+            No pending payout was paid by other means. With the adapter `nacha`, which cannot see such a payment, the
+            reply is `precondition_failed` without it.
+          type: boolean
+        elapsed_ms:
+          description: Ignored.
+          deprecated: true
+          type: integer
+          minimum: 0
+          maximum: 2147483647
     OrderedRequest:
       type: object
       additionalProperties: false

@@ -33,7 +33,8 @@ The random runs found a case that we had missed. A gateway had seen the account 
 
 ## What stays
 
-- A bank that takes lookups and loses submissions passes. Only a submission tests that.
+- A bank that takes lookups and loses submissions passes. Only a submission tests that. Until the first one, such a bank gives exactly the answers of a healthy bank, so a gateway that sends to the healthy one sends to this one too.
+  An empty submission would not help: the API does not define one, and a bank can accept it and still fail on payouts. The cost is `uncertain` payouts, and no second payment. `BankProbeTest` keeps it as an expected failure.
 - A token for a new bank that is written over the old bank's file goes to the old bank in a probe. It looks like a rotation. Keeping the old token until it is refused would prevent that until the next restart, but would
   turn every rotation under load into a refused request and a lag bound. The token now at least moves no money through another account.
   No complete fix exists. A rotation and this mistake give a gateway the same input: an unchanged topology, and a file with an unknown opaque token. A rotation requires that the token goes to that URL, at the latest

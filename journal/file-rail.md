@@ -75,6 +75,23 @@ Another model paid a wage twice in four more ways, again through a replacement. 
 The replacement of an unconfirmed payout stays `pending`, with the condition `replacements_unconfirmed`. A decline, as for `original_open`, needs no new field, but costs an operator's reissue after each restart of a gateway.
 Failing the lookup would make an outage of the whole bank out of one report. A dishonor within the last `report_interval_ms`, or after the replacement is queued, still comes too late, and raises its conflict.
 
+### A payment by other means
+
+At an API bank, the log shows a manual delivery under the payout's key. The archive cannot, so the runbook's procedure paid twice: pause, deliver, resume. Only a sentence of the manual warned of it.
+No rule of the cluster can detect it, because the runs with and without that delivery have the same archive, reports and requests.
+
+| Option | Result |
+|---|---|
+| Hold the pending payouts after every outage of the archive, until an operator answers | Rejected. Each 5 s of trouble with S3 would stop a payday. |
+| **With `nacha`, a resume needs `confirm_undelivered`.** Its refusal says to cancel and write off what was delivered. | Chosen. It asks where the procedure ends, and where an operator is present anyway. |
+
+A delivery without a pause, or of a `submitted` payout, stays an assumption of the guarantees.
+
+### A row that no file can hold
+
+A client cannot know the adapter's limits, so such a row was refused only at its write, after the other rows of its pay file were paid. The router now marks it at the upload, and the seal refuses the file unless the row's key has a payout.
+Refusing the upload would have been simpler, but a file that was paid before the change to this rail must still replay. A row above `max_amount_usd` is still refused by itself.
+
 ## Lookups
 
 | Option | Result |

@@ -2,7 +2,14 @@
 
 import { getAllPages, postJson, postToEach } from './api.js';
 import { createUserText } from './components.js';
-import { createCloseButton, createOperatorButton, createSelectField, openActionDialog, openDialog } from './dialog.js';
+import {
+  createCheckbox,
+  createCloseButton,
+  createOperatorButton,
+  createSelectField,
+  openActionDialog,
+  openDialog,
+} from './dialog.js';
 import { html } from './dom.js';
 import { formatNoun, formatShards, sumBy } from './format.js';
 import { createLiveElement, store } from './store.js';
@@ -71,9 +78,14 @@ async function openResumeDialog(shards) {
       html('ul', describePauses(pauses.flat())),
       createLiveElement('p', () => describeRelease(shards)),
     ],
+    fields: createCheckbox('undelivered', 'yes', 'No pending payout was paid by other means (required with ACH files)'),
     submitLabel: 'Resume',
-    submit: ({ reason }) =>
-      postShardActions(shards, 'outbox/resume', (shard) => ({ reason, expected_version: shard.pause_version })),
+    submit: ({ reason, undelivered }) =>
+      postShardActions(shards, 'outbox/resume', (shard) => ({
+        reason,
+        expected_version: shard.pause_version,
+        ...(undelivered && { confirm_undelivered: true }),
+      })),
   });
 }
 

@@ -99,6 +99,6 @@ abstract class AbstractCommandTest {
                                     .exitCode()
                             == 0);
         }
-        runCommand(0, "outbox", "resume", "--all", "--reason", "no order was lost");
+        runCommand(0, "outbox", "resume", "--all", "--confirm-undelivered", "--reason", "no order was lost");
     }
 }

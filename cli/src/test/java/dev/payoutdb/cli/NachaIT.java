@@ -18,6 +18,7 @@ import dev.payoutdb.testbed.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -80,7 +81,15 @@ class NachaIT extends AbstractCommandTest {
                 wage-ada,ada,1200.50,USD,011000015,100200300,Ada Example,Savings
                 wage-zoe,zoe,980.25,USD,021000021,400500600,Zoë Example,checking
                 """).toString();
+        assertRefusesAFileWithARowInEuros(payroll);
+        runCommand(0, "outbox", "pause", "--all", "--reason", "The bank is down");
         runCommand(0, "pay", payroll, "--pay-run", "january");
+        assertThat(runCommand("outbox", "resume", "--all", "--reason", "The bank is back")
+                        .toString())
+                .contains("cannot see a payment by other means");
+        assertThat(client.createOperatorClient().listShards().getFirst().outboxPaused())
+                .isTrue();
+        runCommand(0, "outbox", "resume", "--all", "--confirm-undelivered", "--reason", "The bank is back");
         List<String> keys = List.of("wage-ada", "wage-zoe");
         keys.forEach(key -> awaitState(key, PayoutState.SUBMITTED));
 
@@ -121,6 +130,18 @@ class NachaIT extends AbstractCommandTest {
                         .submitPayout(new PayoutRequest(
                                 "euros", "eve", 100, "EUR", new Destination("", "DE89370400440532013000", "Eve"))))
                 .hasMessageContaining("must be USD");
+    }
+
+    private void assertRefusesAFileWithARowInEuros(String payroll) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("euros.csv"),
+                Files.readString(Path.of(payroll)) + "wage-eve,eve,700.00,EUR,,DE89370400440532013000,Eve Example,\n");
+
+        assertThat(runCommand("pay", file.toString(), "--pay-run", "january").toString())
+                .contains("wage-eve", "currency must be USD");
+
+        assertThat(client.openSession().withMaxStaleness(Duration.ZERO).findPayout("wage-ada"))
+                .isEmpty();
     }
 
     private void setCollecting(boolean isCollecting) {

@@ -336,12 +336,29 @@ public final class OperatorClient {
 
     /** As {@link #resumeOutbox(int, String)}, for a decision that was made earlier, when {@link System#nanoTime} was {@code decidedAtNanos}. */
     public OutboxState resumeOutbox(int shard, String reason, long decidedAtNanos) {
-        long version = readVersionBefore(
+        return resumeOutbox(shard, readPauseVersion(shard, decidedAtNanos), reason);
+    }
+
+    /** As {@link #resumeOutbox(int, String, long)}, and confirms that no pending payout was paid by other means. ACH files need that. */
+    public OutboxState resumeUndeliveredOutbox(int shard, String reason, long decidedAtNanos) {
+        return postBody(
+                "/v1/shards/" + shard + "/outbox/resume",
+                Map.of(
+                        "reason",
+                        reason,
+                        "expected_version",
+                        readPauseVersion(shard, decidedAtNanos),
+                        "confirm_undelivered",
+                        true),
+                OutboxState.class);
+    }
+
+    private long readPauseVersion(int shard, long decidedAtNanos) {
+        return readVersionBefore(
                 decidedAtNanos,
                 () -> executor.readAvailable("/v1/shards/" + shard, PauseState.class, PauseState::toAgedVersion),
                 "The latest pause of shard %d may be newer than this resume. Review it with 'payoutdb actions'"
                         .formatted(shard));
-        return resumeOutbox(shard, version, reason);
     }
 
     /** Lifts the pause that has {@code pauseVersion}, and fails with {@code version_conflict} if there is a later one. */

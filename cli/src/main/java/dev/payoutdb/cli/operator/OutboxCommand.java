@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Pauses and resumes payments. */
 @Command(
@@ -57,10 +58,17 @@ public final class OutboxCommand {
             description =
                     "Undo the pauses from before this command. A ledger that is not signed off still holds the outbox.")
     static final class ResumeCommand extends ChangeCommand {
+        @Option(
+                names = "--confirm-undelivered",
+                description = "Confirm that no pending payout was paid by other means. ACH files need it.")
+        boolean confirmsUndelivered;
+
         @Override
         IntFunction<OutboxState> createChange(OperatorClient operator) {
             long startedAtNanos = getStartedAtNanos();
-            return shard -> operator.resumeOutbox(shard, reason.text, startedAtNanos);
+            return shard -> confirmsUndelivered
+                    ? operator.resumeUndeliveredOutbox(shard, reason.text, startedAtNanos)
+                    : operator.resumeOutbox(shard, reason.text, startedAtNanos);
         }
     }
 }

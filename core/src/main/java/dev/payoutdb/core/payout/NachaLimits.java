@@ -19,6 +19,10 @@ public final class NachaLimits {
 
     private NachaLimits() {}
 
+    public static boolean appliesToProvider(String providerId) {
+        return providerId.startsWith(ADAPTER_NAME + "+");
+    }
+
     public static Optional<Violation> findViolation(PayoutRequest request) {
         if (!request.getCurrency().equals("USD")) {
             return Optional.of(new Violation("currency", "must be USD, because the bank takes NACHA files"));

@@ -35,13 +35,16 @@ public final class NewPayoutRules {
     public static void validate(PayoutRequest request, long maxAmountUsd, String providerId)
             throws InvalidPayoutException {
         validate(request, maxAmountUsd);
-        if (providerId.startsWith(NachaLimits.ADAPTER_NAME + "+")) {
-            Optional<NachaLimits.Violation> violation = NachaLimits.findViolation(request);
-            if (violation.isPresent()) {
-                throw new InvalidPayoutException(
-                        violation.get().field(), violation.get().rule());
-            }
+        Optional<NachaLimits.Violation> violation = findAdapterViolation(request, providerId);
+        if (violation.isPresent()) {
+            throw new InvalidPayoutException(
+                    violation.get().field(), violation.get().rule());
         }
+    }
+
+    /** Returns why the bank adapter of {@code providerId} cannot send {@code request}, which no client can know by itself. */
+    public static Optional<NachaLimits.Violation> findAdapterViolation(PayoutRequest request, String providerId) {
+        return NachaLimits.appliesToProvider(providerId) ? NachaLimits.findViolation(request) : Optional.empty();
     }
 
     /** Refuses an identifier that looks like a different one, or that an HTTP header would alter. */

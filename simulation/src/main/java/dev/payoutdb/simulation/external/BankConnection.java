@@ -203,7 +203,10 @@ final class BankConnection implements BankProvider {
         } else if (world.random().drawChance(faults.throttleProbability())) {
             replyAfter(2 * drawOneWayMs(), onResult, new ReadResult.Throttled(0));
         } else {
-            world.scheduler().schedule(drawOneWayMs(), () -> replyAfter(drawOneWayMs() + bank.getReadLatencyMs(), onResult, read.get()));
+            world.scheduler()
+                    .schedule(
+                            drawOneWayMs(),
+                            () -> replyAfter(drawOneWayMs() + bank.getReadLatencyMs(), onResult, read.get()));
         }
     }
 

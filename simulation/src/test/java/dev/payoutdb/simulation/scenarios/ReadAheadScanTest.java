@@ -44,9 +44,7 @@ class ReadAheadScanTest extends Scenario {
 
     @Test
     void readsEveryEntryOfTheLogInOnePass() {
-        start(
-                SEED,
-                new ClusterConfig().setBankPageSize(PAGE_SIZE).set(Setting.RECEIPT_LOG_INTERVAL_MS, INTERVAL_MS));
+        start(SEED, new ClusterConfig().setBankPageSize(PAGE_SIZE).set(Setting.RECEIPT_LOG_INTERVAL_MS, INTERVAL_MS));
         bank.setReadLatencyMs(400);
         bank.addSendObserver((_, _) -> addForeignReceiptIfDue());
         writeWhilePaused(() -> {

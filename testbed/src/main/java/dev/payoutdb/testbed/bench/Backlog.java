@@ -24,7 +24,13 @@ record Backlog(ClusterApi provider, long initialReceiptCount, int payoutCount) {
         changeOutboxes(
                 operator,
                 "resume",
-                shard -> Map.of("reason", REASON, "expected_version", shard.required("pause_version")));
+                shard -> Map.of(
+                        "reason",
+                        REASON,
+                        "expected_version",
+                        shard.required("pause_version"),
+                        "confirm_undelivered",
+                        true));
         return backlog;
     }
 

@@ -1,7 +1,6 @@
 package dev.payoutdb.testbed.history;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.testbed.history.ApiModel.Receipt;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;

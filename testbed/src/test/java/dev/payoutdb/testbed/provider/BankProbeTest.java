@@ -295,6 +295,7 @@ class BankProbeTest extends AdapterFixture {
         assertThat(paths).containsExactly(LIMITS, LOOKUP);
     }
 
+    /** A limit of docs/guarantees.md: until the first submission, this bank answers exactly as a healthy one. */
     @Test
     @ExpectedToFail(value = "Only a submission can test submissions", withExceptions = AssertionError.class)
     void sendsNothingIfOnlySubmissionsFail() {

@@ -193,7 +193,38 @@ final class FileSeal {
                 questions.addAll(check.createChainQuestions());
                 book.getRows().allowCommit();
             }
-            askShards(questions, () -> comparePage(checks));
+            askShards(questions, () -> refuseUnsendableRows(rows, () -> comparePage(checks)));
+        }
+
+        /** Refuses the file if the bank's adapter cannot send a row, unless that row replays a payout. */
+        private void refuseUnsendableRows(List<WageClaim> rows, Runnable onNone) {
+            Set<WageClaim> newRows = new HashSet<>();
+            List<Question> questions = rows.stream()
+                    .filter(row -> !row.getAdapterRefusal().isEmpty())
+                    .map(row -> new Question(
+                            Lookup.newBuilder()
+                                    .setSubject(Subject.PAYOUT)
+                                    .setIdempotencyKey(row.getIdempotencyKey())
+                                    .setAccountId(row.getAccountId())
+                                    .build(),
+                            result -> {
+                                if (!result.getFound()) {
+                                    newRows.add(row);
+                                }
+                            }))
+                    .toList();
+            askShards(
+                    questions,
+                    () -> rows.stream()
+                            .filter(row -> !newRows.isEmpty() && newRows.contains(row))
+                            .findFirst()
+                            .ifPresentOrElse(
+                                    row -> fail(
+                                            Code.PRECONDITION_FAILED,
+                                            "payouts",
+                                            "The bank cannot take the row with the key %s: %s. Correct or remove it. No row of this file was admitted."
+                                                    .formatted(row.getIdempotencyKey(), row.getAdapterRefusal())),
+                                    onNone));
         }
 
         private void comparePage(List<RowCheck> checks) {

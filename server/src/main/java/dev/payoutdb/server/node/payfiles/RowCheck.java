@@ -99,6 +99,7 @@ final class RowCheck {
         this.row = row;
         claim = row.toBuilder()
                 .clearAccountNumberSuffix()
+                .clearAdapterRefusal()
                 .setFileNumber(attempt.getFile().getId().getNumber())
                 .setAttempt(attempt.getFile().getAttempt())
                 .build();

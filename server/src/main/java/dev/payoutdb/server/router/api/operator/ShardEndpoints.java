@@ -1,5 +1,6 @@
 package dev.payoutdb.server.router.api.operator;
 
+import dev.payoutdb.core.payout.NachaLimits;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
 import dev.payoutdb.core.proto.AdminResult;
@@ -24,9 +25,15 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Shows the shards, moves their primaries, and pauses their outboxes. */
 public final class ShardEndpoints {
+    private static final String UNDELIVERED_FIELD = "confirm_undelivered";
+    private static final List<String> RESUME_FIELDS = Stream.concat(
+                    OperatorRequest.PRECONDITION_FIELDS.stream(), Stream.of(UNDELIVERED_FIELD))
+            .toList();
+
     private static final long PROMOTION_TIMEOUT_MS = 30_000;
     private static final long PROMOTION_POLL_INTERVAL_MS = 25;
     private static final String LIST_NAME = "shards";
@@ -68,8 +75,11 @@ public final class ShardEndpoints {
 
     public void setOutboxPaused(Exchange exchange, boolean paused) {
         int shard = client.getPathShard(exchange);
-        List<String> fields = paused ? List.of("reason") : OperatorRequest.PRECONDITION_FIELDS;
+        List<String> fields = paused ? List.of("reason") : RESUME_FIELDS;
         OperatorRequest.read(exchange, ApiLimits.MAX_SINGLE_BODY_BYTES, fields, request -> {
+            if (!paused) {
+                requireUndeliveredConfirmation(request);
+            }
             OperatorAction action = OperatorAction.newBuilder()
                     .setAttribution(request.getAttribution(exchange))
                     .setSetOutboxPaused(paused)
@@ -92,6 +102,18 @@ public final class ShardEndpoints {
                         json.writeNumberField("pause_version", result.getPauseVersion());
                     }));
         });
+    }
+
+    /** The archive of ACH files is the only receipt log, and it cannot show a payment by other means. So only the operator knows. */
+    private void requireUndeliveredConfirmation(OperatorRequest request) {
+        if (!request.getBoolean(UNDELIVERED_FIELD)
+                && NachaLimits.appliesToProvider(
+                        client.getTopology().getProvider().id())) {
+            throw new Problem(
+                            ProblemCode.PRECONDITION_FAILED,
+                            "With ACH files, the cluster cannot see a payment by other means, and would pay it again. Cancel and write off each pending payout that was paid in another way. Then resume with confirm_undelivered, which is --confirm-undelivered on the command line.")
+                    .setField(UNDELIVERED_FIELD);
+        }
     }
 
     public void setPrimaryPinned(Exchange exchange, boolean pinned) {
