@@ -27,6 +27,11 @@ record UpgradeStatus(List<ProcessView> processes, List<ShardView> shards) {
         return processes.stream().flatMap(view -> view.report().stream()).map(HealthReport::getClusterVersion);
     }
 
+    /** Returns whether any process has answered, without which no version is known. A starved router's own report can time out too. */
+    boolean hasReports() {
+        return streamAnnouncements().findAny().isPresent();
+    }
+
     int getClusterVersion() {
         return streamAnnouncements()
                 .mapToInt(ClusterVersion::getVersionInEffect)
@@ -76,7 +81,7 @@ record UpgradeStatus(List<ProcessView> processes, List<ShardView> shards) {
     }
 
     void reportConditions(Conditions.Sink sink) {
-        if (getState() == State.READY_TO_FINALIZE) {
+        if (hasReports() && getState() == State.READY_TO_FINALIZE) {
             sink.add(
                     "upgrade_not_finalized",
                     Severity.INFO,

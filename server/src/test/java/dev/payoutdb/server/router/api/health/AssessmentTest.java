@@ -69,6 +69,13 @@ class AssessmentTest {
     }
 
     @Test
+    void assessesAClusterInWhichNoProcessAnswers() {
+        reports.clear();
+
+        assertThat(assessCluster().getSeverity()).isEqualTo(Severity.CRITICAL);
+    }
+
+    @Test
     void treatsAnUnknownLagAsAWarning() {
         nodes.values().forEach(NodeStatus.Builder::clearStalenessMs);
         primary.setPayoutsAtRisk(739_715);
