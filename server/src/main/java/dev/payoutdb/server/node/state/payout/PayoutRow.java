@@ -325,6 +325,15 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
         return accountIds;
     }
 
+    /** Touches the bytes that encoding {@code rows} copies from their records. */
+    public static void touchRecordBytes(List<PayoutRow> rows) {
+        long sum = 0;
+        for (PayoutRow row : rows) {
+            sum += MemoryLoads.touchBytes(row.evidenceBytes) + MemoryLoads.touchBytes(row.body) + row.previousKey.length;
+        }
+        MemoryLoads.keepResult(sum);
+    }
+
     public PayoutLifecycle getLifecycle() {
         if (lifecycle == null) {
             lifecycle = PayoutLifecycle.from(this);

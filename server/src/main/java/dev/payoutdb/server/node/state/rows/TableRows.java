@@ -138,6 +138,7 @@ public final class TableRows implements ShardRows {
         state.tables.payouts.touchRows(idempotencyKeys, payouts);
         if (touchesAccounts) {
             touchAccounts(PayoutRow.touchRows(payouts));
+            PayoutRow.touchRecordBytes(payouts);
         } else {
             PayoutRow.touchFields(payouts);
         }

@@ -235,7 +235,7 @@ final class RowGeneration<M> {
         long sum = 0;
         for (int index = 0; index < foundCount; index++) {
             String key = keys[entries[index]];
-            sum += key == null ? pages.touchRow(addresses[entries[index]]) : key.length();
+            sum += key == null ? pages.touchRow(addresses[entries[index]]) : MemoryLoads.touchText(key);
         }
         for (int index = 0; index < foundCount; index++) {
             M row = findRow(entries[index]);

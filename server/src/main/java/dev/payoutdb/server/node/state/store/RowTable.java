@@ -256,11 +256,18 @@ public final class RowTable<M, I> implements WriteBackTable {
      */
     public void touchRows(List<String> keys, List<M> rows) {
         int[] hashes = new int[keys.size()];
+        long sum = 0;
         for (int index = 0; index < hashes.length; index++) {
             hashes[index] = RowGeneration.computeHash(keys.get(index));
+            sum += MemoryLoads.touchText(keys.get(index));
         }
         int missingCount = open.touchEntries(hashes, hashes.length, rows);
-        frozen.touchEntries(hashes, missingCount, rows);
+        if (frozen.touchEntries(hashes, missingCount, rows) > 0 && prefetch != null) {
+            for (String key : keys) {
+                sum += prefetch.rows.containsKey(key) ? 1 : 0;
+            }
+        }
+        MemoryLoads.keepResult(sum);
     }
 
     public Prefetch createPrefetch() {
