@@ -7,6 +7,7 @@ import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -64,7 +65,9 @@ public final class ApplyWarmUp {
         Round(WarmUpLog log) {
             this.log = log;
             pipeline = new ApplyPipeline(environment, state, (_, _) -> log.readChunks(SLICE_BYTES), () -> {});
-            state.addListener(new RowListener() {});
+            // The JVM would discard code that has seen under three classes of listeners when a primary adds its own.
+            List.of(new RowListener() {}, new RowListener() {}, new RowListener() {})
+                    .forEach(state::addListener);
         }
 
         void takeTurn() {
@@ -76,7 +79,10 @@ public final class ApplyWarmUp {
                 loop.schedule(PAUSE_MS, this::takeTurn);
             } else if (state.tables.getDirtyBytes() >= GENERATION_BYTES) {
                 Iterable<Mutation> generation = state.freezeGeneration();
-                loop.executeBlocking(() -> store.write(generation), this::takeTurn);
+                loop.executeBlocking(() -> store.write(generation), () -> {
+                    state.tables.dropFrozenGeneration();
+                    takeTurn();
+                });
             } else {
                 if (!pipeline.isWaiting()) {
                     pipeline.applySlice();

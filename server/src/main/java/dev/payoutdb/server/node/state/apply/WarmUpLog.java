@@ -23,12 +23,20 @@ import java.util.random.RandomGenerator;
 
 /**
  * The log of an imaginary shard. The JVM discards compiled code at the first branch that it has never seen, so this log has each
- * common case: new and known accounts, pay runs, declined payouts, abandoned batches, and receipts that come late.
+ * common case: new and known accounts, pay runs, declined payouts, abandoned batches, receipts that come after
+ * their payouts were written, and a failover, whose first commit changes the payouts of its gap.
  */
 final class WarmUpLog {
     private static final int MAX_GROUP_SIZE_BITS = 8;
     private static final int ACCOUNT_COUNT = 10_000;
-    private static final int OPEN_BATCH_COUNT = 30;
+    private static final int OPEN_BATCH_COUNT = 38;
+
+    /** The first batches get their receipts last, so the rules read their payouts from the store. */
+    private static final int LATE_BATCH_COUNT = 8;
+
+    /** One in so many payouts follows the failover. */
+    private static final int FAILOVER_FRACTION = 8;
+
     private static final List<String> CURRENCIES = List.of("USD", "USD", "USD", "EUR", "JPY");
     private static final ByteString HASH = ByteString.copyFrom(new byte[17]);
     private static final ByteString BODY = ByteString.copyFrom(new byte[130]);
@@ -39,24 +47,38 @@ final class WarmUpLog {
     private final RecordList.Builder records = RecordList.newBuilder();
     private final BodyList.Builder bodies = BodyList.newBuilder();
     private final Deque<LogChunk> chunks = new ArrayDeque<>();
-    private final Deque<OpenBatch> openBatches = new ArrayDeque<>();
+    private final List<OpenBatch> openBatches = new ArrayList<>();
+    private final int failoverAtPayoutCount;
+    private long epoch;
     private long nextPosition = 1;
     private int remainingPayoutCount;
 
     WarmUpLog(RandomGenerator random, int payoutCount) {
         this.random = random;
         remainingPayoutCount = payoutCount;
+        failoverAtPayoutCount = payoutCount / FAILOVER_FRACTION;
+        startEpoch(PromotionCause.NEW_CLUSTER);
+        signOffLedger();
+    }
+
+    /** The gap is the whole log so far. */
+    private void startEpoch(PromotionCause cause) {
+        epoch++;
         records.addRecordsBuilder()
                 .getEpochStartBuilder()
-                .setCause(PromotionCause.NEW_CLUSTER)
+                .setCause(cause)
+                .setWholeThroughPosition(nextPosition - 1)
                 .setRulesVersion(ShardState.RULES_VERSION)
                 .getHistoryBuilder()
                 .setId(2);
         closeChunk();
+    }
+
+    private void signOffLedger() {
         for (Step step : List.of(Step.PROMOTED, Step.RECONCILED, Step.SIGNED_OFF)) {
             records.addRecordsBuilder()
                     .getLedgerUpdateBuilder()
-                    .setLedgerEpoch(1)
+                    .setLedgerEpoch(epoch)
                     .setStep(step);
         }
         closeChunk();
@@ -85,6 +107,10 @@ final class WarmUpLog {
     }
 
     private void addChunks() {
+        if (epoch == 1 && remainingPayoutCount <= failoverAtPayoutCount) {
+            startEpoch(PromotionCause.AUTOMATIC_FAILOVER);
+            signOffLedger();
+        }
         if (remainingPayoutCount > 0) {
             int payoutCount =
                     Math.min(remainingPayoutCount, 1 + random.nextInt(1 << random.nextInt(MAX_GROUP_SIZE_BITS)));
@@ -92,7 +118,11 @@ final class WarmUpLog {
             addBatch(addPayouts(payoutCount));
         }
         if (openBatches.size() > OPEN_BATCH_COUNT || remainingPayoutCount == 0) {
-            addOutcome(random.nextBoolean() ? openBatches.removeFirst() : openBatches.removeLast());
+            int oldestIndex = remainingPayoutCount == 0 ? 0 : LATE_BATCH_COUNT;
+            addOutcome(random.nextBoolean() ? openBatches.remove(oldestIndex) : openBatches.removeLast());
+        }
+        if (random.nextInt(50) == 0) {
+            records.addRecordsBuilder().getReceiptLogProgressBuilder().setProvider("bank");
         }
         closeChunk();
     }
@@ -168,7 +198,7 @@ final class WarmUpLog {
 
     private void closeChunk() {
         chunks.add(LogChunk.newBuilder()
-                .setEpoch(1)
+                .setEpoch(epoch)
                 .setFirstPosition(nextPosition)
                 .setRecordCount(records.getRecordsCount())
                 .setTimestampMs(nextPosition)
