@@ -1,5 +1,6 @@
 package dev.payoutdb.storage.kv;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,9 @@ public interface KeyValueStore extends AutoCloseable {
      * {@link #get} may see a part. Their keys are distinct. A lazy iterable keeps a large write off the heap.
      */
     void write(Iterable<Mutation> mutations);
+
+    /** Asks the store to start no optional background work for {@code delay}, instead of for any earlier delay. It never blocks. */
+    default void delayCompactions(Duration delay) {}
 
     /** Makes all earlier writes durable, blocking. */
     void flush();

@@ -165,6 +165,15 @@ public final class RocksKeyValueStore implements KeyValueStore {
         return findRowFiles(Byte.toUnsignedInt(prefix)) == null;
     }
 
+    @Override
+    public void delayCompactions(Duration delay) {
+        RocksDatabase current = database;
+        RowFiles rowFiles = current == null ? null : current.getRowFiles();
+        if (rowFiles != null) {
+            rowFiles.delaySealing(delay);
+        }
+    }
+
     private @Nullable RowFiles findRowFiles(int prefix) {
         RocksDatabase current = database;
         return current == null ? null : current.findRowFiles(prefix);

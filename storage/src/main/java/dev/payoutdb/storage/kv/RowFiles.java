@@ -54,6 +54,7 @@ final class RowFiles implements AutoCloseable {
     private volatile boolean compactionsStopped;
 
     private volatile long lastFullTailAtNanos = System.nanoTime();
+    private volatile long delayedUntilNanos = System.nanoTime();
 
     /** After a failed write, the files may not match the memory, so all further writes fail. */
     private volatile @Nullable Exception failure;
@@ -229,9 +230,15 @@ final class RowFiles implements AutoCloseable {
         });
     }
 
+    /** Leaves up to {@link #MAX_DELAYED_TAIL_COUNT} tails unsealed for {@code delay}, whatever the rate of the writes. */
+    void delaySealing(Duration delay) {
+        delayedUntilNanos = System.nanoTime() + delay.toNanos();
+    }
+
     /** A failover's gap arrives in one burst, which needs the CPU more. */
     private void awaitEndOfBurst() {
-        while (System.nanoTime() - lastFullTailAtNanos < layout.tailBytes() * BURST_NANOS_PER_BYTE
+        while ((System.nanoTime() - lastFullTailAtNanos < layout.tailBytes() * BURST_NANOS_PER_BYTE
+                        || System.nanoTime() - delayedUntilNanos < 0)
                 && versions.peekFiles().tails().size() <= MAX_DELAYED_TAIL_COUNT
                 && !compactionsStopped) {
             Uninterruptibles.sleepUninterruptibly(SEAL_POLL_INTERVAL);

@@ -88,6 +88,31 @@ class RowFileStoreTest {
     }
 
     @Test
+    void sealsOnlyExcessTailsUntilTheDelayOfCompactionsEnds() throws InterruptedException, IOException {
+        try (KeyValueStore store = RocksKeyValueStore.open(root, LAYOUT)) {
+            store.delayCompactions(Duration.ofHours(1));
+            writeFullTails(store, 0, 5);
+            Thread.sleep(200);
+            assertThat(listFiles(root, ".run")).isEmpty();
+
+            // A write would wait forever at 24 unsealed tails.
+            writeFullTails(store, 5, 40);
+
+            store.delayCompactions(Duration.ZERO);
+            waitUntilSealed(root);
+            for (int index = 0; index < 40; index++) {
+                assertThat(store.get(encode("p" + index))).hasSize(20_000);
+            }
+        }
+    }
+
+    private static void writeFullTails(KeyValueStore store, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            store.write(List.of(new Mutation(encode("p" + index), new byte[20_000])));
+        }
+    }
+
+    @Test
     void findsEveryRowOfARunWithManyDirectoryPages() throws IOException {
         List<Mutation> rows = IntStream.range(0, 30_000)
                 .mapToObj(index -> createRow("p" + index * 2, "%300d".formatted(index)))

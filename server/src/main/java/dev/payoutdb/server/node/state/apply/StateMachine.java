@@ -13,6 +13,7 @@ import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import dev.payoutdb.storage.log.ShardLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,9 @@ public final class StateMachine {
 
     /** How long after a catch-up its promotion and first payouts are expected to take, the failure timeout included. */
     private static final long PROMOTION_WINDOW_MS = 3_000;
+
+    /** After a region's loss, other standbys on this machine still apply their gaps. See journal/failover-pauses.md. */
+    private static final Duration GAP_COMPACTION_DELAY = Duration.ofSeconds(10);
 
     private final Environment environment;
     private final KeyValueStore store;
@@ -308,6 +312,9 @@ public final class StateMachine {
         }
         writing = true;
         boolean isLarge = state.tables.getDirtyBytes() >= environment.getSetting(Setting.STATE_GENERATION_BYTES);
+        if (isLarge && isInFailover()) {
+            store.delayCompactions(GAP_COMPACTION_DELAY);
+        }
         long position = state.getApplied().getPosition();
         boolean flush = flushedPosition < requiredFlushPosition
                 || position - flushedPosition

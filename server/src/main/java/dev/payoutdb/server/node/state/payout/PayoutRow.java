@@ -329,7 +329,9 @@ public final class PayoutRow extends ForwardingPayout implements RowWriter.Encod
     public static void touchRecordBytes(List<PayoutRow> rows) {
         long sum = 0;
         for (PayoutRow row : rows) {
-            sum += MemoryLoads.touchBytes(row.evidenceBytes) + MemoryLoads.touchBytes(row.body) + row.previousKey.length;
+            sum += MemoryLoads.touchBytes(row.evidenceBytes)
+                    + MemoryLoads.touchBytes(row.body)
+                    + row.previousKey.length;
         }
         MemoryLoads.keepResult(sum);
     }

@@ -19,7 +19,7 @@ public final class MemoryLoads {
         return size == 0 ? 0 : bytes.byteAt(0) + bytes.byteAt(size / 2) + bytes.byteAt(size - 1);
     }
 
-    /** Loads both ends of the characters of {@code text}. */
+    /** Loads the length and the last character of {@code text}. */
     static int touchText(String text) {
         return text.isEmpty() ? 0 : text.charAt(text.length() - 1);
     }
