@@ -138,7 +138,7 @@ final class RailWorker {
                             Severity.CRITICAL,
                             "%d reports of the bank were not imported whole. %s."
                                     .formatted(importer.getProblems().size(), joinFirst(importer.getProblems())),
-                            "It may have returns, so read it, and have the bank correct it. Then delete it, or add its name to provider.options.ignored_reports."));
+                            "It may have returns or dishonors, so read it, and have the bank correct it. Only then delete it, or add its name to provider.options.ignored_reports, because either releases the waiting replacements."));
         }
         return found;
     }
