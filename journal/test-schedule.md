@@ -93,6 +93,6 @@ With one cluster for 4 processors, the cluster phase used 23 of 32 processors on
 | Test | Cause | Change |
 |---|---|---|
 | `BackupIT` | It counted the bank's receipts once a small run was paid. The fair outbox lets that run pass a backlog, so 22,154 of 24,003 had arrived. This cause is inferred. | It waits for the count, and still demands exactly that many. |
-| `ClosedBankIT` | One shard had failed over a second time, and the fixture signs off manually. Pausing that primary gave the same state: an unsigned ledger without a blocker. | It signs off later ledgers too. |
+| `ClosedBankIT` | One shard had failed over a second time, and the fixture signs off manually. Pausing that primary gave the same state: an unsigned ledger without a blocker. | It signs off later ledgers too, unless they are forced or of a restore. A reviewing model asked to allow only automatic failovers, but a starved primary can also hand over or restart its epoch. |
 
 A starved primary is rightly taken for dead, and few tests expect that. So there is now one cluster for 5 processors. No test's limits have changed.

@@ -83,7 +83,7 @@ class ClosedBankIT {
     /** A cold primary can be suspected on a busy machine. That failover's ledger waits for the fixture's manual sign-off too. */
     private static void signOffLaterLedgers(ApiFixture api) {
         for (JsonNode ledger : api.auditor.listAll("/v1/gap-ledgers")) {
-            if (!ledger.get("signed_off").asBoolean()) {
+            if (!ledger.get("signed_off").asBoolean() && ledger.get("forced").isNull()) {
                 api.operator.post("/v1/gap-ledgers/" + ledger.get("id").asText() + "/sign-off", REASON);
             }
         }
