@@ -364,7 +364,10 @@ class BankOutageTest extends Scenario {
                 .setAccountId(clients.createRequest(1, 1).getAccountId())
                 .build());
 
+        PacketFilter notices = network.holdPackets(matchFrom(cluster.getPrimary(1), MessageCase.RECEIPT_NOTICE));
         operator.setOutboxPaused(0, false);
+        cluster.runFor(8_000);
+        notices.remove();
 
         awaitPayout(key, StoredPayout::getConflictOpen);
         assertThat(getModel().findPayout(key).getLastBatch()).isNull();
@@ -571,7 +574,12 @@ class BankOutageTest extends Scenario {
         bank.addForeignReceipt(request);
         bank.omitFromLog(key);
 
+        // A lookup of the uncertain payout alone would record the receipt before the refusal is verified.
+        PacketFilter singleLookups = network.dropPackets(
+                packet -> packet.envelope().getReceiptRead().getLookup().getIdempotencyKeysList().equals(List.of(key)));
         operator.setOutboxPaused(0, false);
+        cluster.runFor(3 * LAG_BOUND_MS);
+        singleLookups.remove();
 
         cluster.runFor(3 * LAG_BOUND_MS);
         assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);

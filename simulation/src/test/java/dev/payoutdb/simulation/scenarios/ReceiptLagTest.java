@@ -43,6 +43,8 @@ class ReceiptLagTest extends ForcedScenario {
 
     private void finishRecoveryAtOnce(String key) {
         confirmAndSignOff(0);
+        // The resume has the log read again, but only the payouts that were pending during the pause wait for that.
+        assertThat(readPayout(key).getState()).isEqualTo(PayoutState.PAID);
         operator.setOutboxPaused(0, false);
         cluster.runFor(OBSERVATION_MS);
         awaitState(key, PayoutState.PAID);

@@ -2,6 +2,9 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.LogPoint;
+import dev.payoutdb.core.Epoch;
+import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
@@ -176,6 +179,7 @@ class RestoreTest extends ForcedScenario {
         long reusedEpoch = getModel().getEpoch();
         Session lostSession = createSession();
         PayoutRequest lost = payNewPayout(lostSession);
+        SessionToken lostToken = lostSession.getToken();
         long lostPosition = cluster.getMonitor().getHistory(0).getCommittedPosition();
         image.restoreDisks();
         cluster.healAll();
@@ -191,6 +195,11 @@ class RestoreTest extends ForcedScenario {
         awaitRestoreEpochs();
         confirmAndSignOff();
 
+        assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
+        // A token of an earlier release has no epoch ID, so only the rule for superseded epochs can tell.
+        LogPoint entry = lostToken.getPoints(0).getLast();
+        lostSession.setToken(SessionToken.createEmpty(ClusterConfig.CLUSTER_ID)
+                .advance(0, new Epoch(entry.getEpoch(), Epoch.NO_ID), entry.getPosition(), entry.getOriginFingerprint()));
         assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
     }
 
@@ -257,6 +266,9 @@ class RestoreTest extends ForcedScenario {
         // With a lag bound, the first scan confirms nothing, so the report would not be late.
         PacketFilter reports = restoreAllButOneReplica(
                 seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
+        // Otherwise the witnesses would reveal the replica's records before its report does.
+        cluster.getMachines(ProcessKind.WITNESS).forEach(witness -> network.dropPackets(
+                packet -> packet.involves(eastReplica.getName()) && packet.involves(witness.getName())));
 
         List<Packet> scanPages =
                 recordPackets(packet -> packet.envelope().getReceiptPage().hasLogCursor());

@@ -4,6 +4,7 @@ import static dev.payoutdb.simulation.cluster.ClusterConfig.MAIN_WITNESS_GROUP;
 import static dev.payoutdb.simulation.cluster.ClusterConfig.SPARE_WITNESS_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutListing;
@@ -327,7 +328,8 @@ class SalvageTest extends ForcedScenario {
     @SeededTest
     void offersNoPayoutThatTheSourceShowsAsCancelled(long seed) {
         start(seed, new ClusterConfig().setOneRegionWitnesses().set(Setting.PAGE_BYTES, 256));
-        List<String> keys = writeUnsentPayoutsInEast(5);
+        // A salvage page has at least 4 KiB, and the cancellation must not be on the first one.
+        List<String> keys = writeUnsentPayoutsInEast(40);
         operator.cancelPayout(0, keys.getFirst());
         cluster.runFor(1_000);
         forceFailoverKeeping(getEastWitness(0));
@@ -345,7 +347,8 @@ class SalvageTest extends ForcedScenario {
         cluster.runFor(1_000);
         assertThat(replies)
                 .isNotEmpty()
-                .allMatch(reply -> reply.envelope().getAdminReply().getPayoutsCount() == 0);
+                .allMatch(reply -> reply.envelope().getAdminReply().getPayoutsCount() == 0)
+.allMatch(reply -> reply.envelope().getAdminReply().getResult().getCode() == AdminResult.Code.NOT_PRIMARY);
         cancellation.remove();
         assertOnlyFirstNeedsReview(awaitSalvage(keys));
     }

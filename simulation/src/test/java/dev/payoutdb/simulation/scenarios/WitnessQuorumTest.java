@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
@@ -80,8 +81,12 @@ class WitnessQuorumTest extends EvidenceOnlyScenario {
                 .and(matchNewAppends(LogRecord.KindCase.CLAIM)));
         String key = writePayout();
         central.restoreDisk(rolledBackDisk);
-        network.dropPackets(appendsToCentral.and(packet -> !packet.equals(readmission)));
         central.start();
+        // The new incarnation refuses every append until one has named it. It gets no further append, and so no record.
+        List<Packet> confirmations = recordPackets(matchFrom(central, MessageCase.WITNESS_APPEND_REPLY).and(
+                packet -> packet.envelope().getWitnessAppendReply().getResult() != WitnessAppendReply.Result.UNCONFIRMED_GRANT));
+        network.dropPackets(appendsToCentral.and(packet -> !packet.equals(readmission) && !confirmations.isEmpty()));
+        runUntil("the restarted witness has accepted the grant", () -> !confirmations.isEmpty());
         cluster.runFor(500);
         network.route(readmission);
         cluster.runFor(100);
