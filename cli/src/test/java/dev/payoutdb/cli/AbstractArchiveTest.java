@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.payoutdb.server.security.Role;
 import dev.payoutdb.testbed.cluster.ClusterApi;
 import dev.payoutdb.testbed.cluster.LocalCluster;
 import dev.payoutdb.testbed.json.JsonFiles;
@@ -61,7 +62,7 @@ abstract class AbstractArchiveTest extends AbstractCommandTest {
     }
 
     /** Checks that no row of the held run was sent, and approves it. Archives before 0.7.0 have no held run. */
-    void approveHeldRun() {
+    void approveHeldRun() throws IOException {
         Set<String> heldKeys =
                 collectKeys(streamExpected("payouts").filter(payout -> payout.hasNonNull("hold_reason")));
         assertThat(!heldKeys.isEmpty()).isEqualTo(Files.exists(directory.resolve("cluster/held-run.csv")));
@@ -69,6 +70,9 @@ abstract class AbstractArchiveTest extends AbstractCommandTest {
             return;
         }
         assertThat(listArrivals()).doesNotContainAnyElementsOf(heldKeys);
+        Path tokenFile = Files.writeString(
+                Files.createTempFile(directory, "approver", ".token"),
+                cluster.addCredential("approver", Role.APPROVER, List.of(EMPLOYER)));
         String digest = runCommand(0, "pay-run", "review", HELD_RUN_ID, "--employer", EMPLOYER)
                 .output()
                 .replaceFirst("(?s).*Digest: (\\S+).*", "$1");
@@ -79,8 +83,7 @@ abstract class AbstractArchiveTest extends AbstractCommandTest {
                 HELD_RUN_ID,
                 "--employer",
                 EMPLOYER,
-                "--digest",
-                digest,
+                "--digest", digest, "--token-file", tokenFile.toString(),
                 "--reason",
                 "Reviewed");
     }

@@ -26,7 +26,7 @@ class OldBackupIT extends AbstractArchiveTest {
     private static final Pattern PROVIDER_CONFIRMATION = Pattern.compile("configuration confirm '(provider[^']*)'");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void paysEveryoneOnceAfterARestoreOfRelease(String version) throws IOException {
         extractArchive(version + "-backup");
         Path clusterDirectory = directory.resolve("cluster");
@@ -79,10 +79,10 @@ class OldBackupIT extends AbstractArchiveTest {
             assertThat(payouts).containsKey(getKey(payout));
             boolean hasLaterResult =
                     hasState(payout, "submitted") || (hasState(payout, "pending") && !payout.hasNonNull("hold_reason"));
-            assertHasFields(
-                    payouts.get(getKey(payout)),
-                    hasLaterResult ? payout.<ObjectNode>deepCopy().retain(REQUEST_FIELDS) : payout,
-                    getKey(payout));
+            ObjectNode fields = payout.deepCopy();
+            // Until the resume, a pending payout can also be resolved.
+            fields.remove("allowed_actions");
+            assertHasFields(payouts.get(getKey(payout)), hasLaterResult ? fields.retain(REQUEST_FIELDS) : fields, getKey(payout));
         }
         assertThat(api.listAll("/v1/operator-actions")).containsAll(expected.required("operator_actions"));
     }

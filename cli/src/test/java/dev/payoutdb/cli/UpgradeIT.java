@@ -54,7 +54,7 @@ class UpgradeIT extends AbstractArchiveTest {
             "totals");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void paysEveryoneOnceOnTheDataOfRelease(String version) throws IOException {
         Path clusterDirectory = directory.resolve("cluster");
         extractArchive(version + "-incidents");

@@ -32,7 +32,7 @@ class CompatibilityIT extends AbstractClusterTest {
             List.of("idempotency_key", "account_id", "amount_minor", "currency", "destination", "reference");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void servesDataOfRelease(String version) throws IOException, InterruptedException {
         Expectations expected = startOnArchive(version);
         ClusterApi api = cluster.createOperatorApi(WEST);
