@@ -83,7 +83,10 @@ abstract class AbstractArchiveTest extends AbstractCommandTest {
                 HELD_RUN_ID,
                 "--employer",
                 EMPLOYER,
-                "--digest", digest, "--token-file", tokenFile.toString(),
+                "--digest",
+                digest,
+                "--token-file",
+                tokenFile.toString(),
                 "--reason",
                 "Reviewed");
     }

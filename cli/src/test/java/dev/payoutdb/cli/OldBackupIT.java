@@ -82,7 +82,10 @@ class OldBackupIT extends AbstractArchiveTest {
             ObjectNode fields = payout.deepCopy();
             // Until the resume, a pending payout can also be resolved.
             fields.remove("allowed_actions");
-            assertHasFields(payouts.get(getKey(payout)), hasLaterResult ? fields.retain(REQUEST_FIELDS) : fields, getKey(payout));
+            assertHasFields(
+                    payouts.get(getKey(payout)),
+                    hasLaterResult ? fields.retain(REQUEST_FIELDS) : fields,
+                    getKey(payout));
         }
         assertThat(api.listAll("/v1/operator-actions")).containsAll(expected.required("operator_actions"));
     }

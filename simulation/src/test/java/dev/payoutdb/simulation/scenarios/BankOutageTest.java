@@ -575,8 +575,11 @@ class BankOutageTest extends Scenario {
         bank.omitFromLog(key);
 
         // A lookup of the uncertain payout alone would record the receipt before the refusal is verified.
-        PacketFilter singleLookups = network.dropPackets(
-                packet -> packet.envelope().getReceiptRead().getLookup().getIdempotencyKeysList().equals(List.of(key)));
+        PacketFilter singleLookups = network.dropPackets(packet -> packet.envelope()
+                .getReceiptRead()
+                .getLookup()
+                .getIdempotencyKeysList()
+                .equals(List.of(key)));
         operator.setOutboxPaused(0, false);
         cluster.runFor(3 * LAG_BOUND_MS);
         singleLookups.remove();

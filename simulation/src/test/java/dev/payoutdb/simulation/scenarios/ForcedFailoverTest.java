@@ -47,6 +47,24 @@ class ForcedFailoverTest extends ForcedScenario {
     }
 
     @SeededTest
+    void commitsNothingBeforeTwoWitnessesAreAdmitted(long seed) {
+        start(seed, new ClusterConfig().setOneRegionWitnesses());
+        writePayout();
+        loseEast();
+        PacketFilter admissions = network.holdPackets(
+                packet -> packet.envelope().getWitnessAppend().getReadmitIncarnation() != 0);
+
+        operator.forceFailover(standby, ClusterConfig.SPARE_WITNESS_GROUP);
+        awaitMatch(admissions);
+        cluster.runFor(500);
+
+        assertThat(getModel().getEpoch()).isEqualTo(1);
+        admissions.remove();
+        runUntil("the forced epoch starts", () -> getModel().getEpoch() > 1);
+        confirmAndSignOff();
+    }
+
+    @SeededTest
     void listsAPayoutWithoutItsBodyWhoseEpochStartTheForcedFailoverLoses(long seed) {
         String key = replicateEvidenceWithoutItsEpochStart(seed);
         loseEast();

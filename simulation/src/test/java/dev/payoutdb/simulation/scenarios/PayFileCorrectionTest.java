@@ -248,7 +248,10 @@ class PayFileCorrectionTest extends PayFileScenario {
         cancelPartlyPaidRun("january", ANN, BOB);
         admit(declareCorrection("v2", "january"), BOB.withAmount(2));
         closeRun("january", "v2");
-        runClient(createClient(declareRun(""), List.of(BOB.withAmount(2).createRow("", BOB.deriveKey("v2")))));
+        Outcome withoutRun =
+                runClient(createClient(declareRun(""), List.of(BOB.withAmount(2).createRow("", BOB.deriveKey("v2")))));
+        // Its payout replaces nothing, so the file must not count it as a correction.
+        assertThat(withoutRun.reply().getFile().getCorrectionCount()).isZero();
 
         assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
         assertPaymentCount(1, BOB);

@@ -2,17 +2,17 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.Epoch;
-import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.History;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.SealAssumption;
+import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
@@ -199,7 +199,11 @@ class RestoreTest extends ForcedScenario {
         // A token of an earlier release has no epoch ID, so only the rule for superseded epochs can tell.
         LogPoint entry = lostToken.getPoints(0).getLast();
         lostSession.setToken(SessionToken.createEmpty(ClusterConfig.CLUSTER_ID)
-                .advance(0, new Epoch(entry.getEpoch(), Epoch.NO_ID), entry.getPosition(), entry.getOriginFingerprint()));
+                .advance(
+                        0,
+                        new Epoch(entry.getEpoch(), Epoch.NO_ID),
+                        entry.getPosition(),
+                        entry.getOriginFingerprint()));
         assertError(tryRead(lostSession, lost.getIdempotencyKey(), NO_BUDGET), ErrorCode.TOKEN_LOST);
     }
 
@@ -267,8 +271,9 @@ class RestoreTest extends ForcedScenario {
         PacketFilter reports = restoreAllButOneReplica(
                 seed, new ClusterConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 0).set(Setting.REFUSAL_LOOKUP_DELAY_MS, 0));
         // Otherwise the witnesses would reveal the replica's records before its report does.
-        cluster.getMachines(ProcessKind.WITNESS).forEach(witness -> network.dropPackets(
-                packet -> packet.involves(eastReplica.getName()) && packet.involves(witness.getName())));
+        cluster.getMachines(ProcessKind.WITNESS)
+                .forEach(witness -> network.dropPackets(
+                        packet -> packet.involves(eastReplica.getName()) && packet.involves(witness.getName())));
 
         List<Packet> scanPages =
                 recordPackets(packet -> packet.envelope().getReceiptPage().hasLogCursor());

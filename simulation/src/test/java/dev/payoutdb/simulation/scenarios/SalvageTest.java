@@ -4,8 +4,8 @@ import static dev.payoutdb.simulation.cluster.ClusterConfig.MAIN_WITNESS_GROUP;
 import static dev.payoutdb.simulation.cluster.ClusterConfig.SPARE_WITNESS_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -138,6 +138,24 @@ class SalvageTest extends ForcedScenario {
 
         awaitSalvage(List.of(key));
         assertThat(countPath("fetch.diverged")).isZero();
+    }
+
+    /** The committed part of this log is no fork, so only its tail keeps a snapshot from replacing it. */
+    @SeededTest
+    void readsTheTailOfANodeBeforeItsDamagedStateIsRepaired(long seed) {
+        String key = loseEastWithAcknowledgedTail(seed);
+        PacketFilter pages = network.dropPackets(matchFrom(firstPrimary, MessageCase.SALVAGE_PAGE));
+
+        firstPrimary.start();
+        cluster.runFor(1_000);
+        firstPrimary.damageStore(store -> store.damageRow(ShardState.getHeaderKey()));
+        firstPrimary.verifyStore();
+        cluster.runFor(OBSERVATION_MS);
+        assertThat(firstPrimary.getNode().getState().getApplied().getEpoch())
+                .isLessThan(getModel().getEpoch());
+        pages.remove();
+
+        awaitSalvage(List.of(key));
     }
 
     @SeededTest
@@ -348,7 +366,8 @@ class SalvageTest extends ForcedScenario {
         assertThat(replies)
                 .isNotEmpty()
                 .allMatch(reply -> reply.envelope().getAdminReply().getPayoutsCount() == 0)
-.allMatch(reply -> reply.envelope().getAdminReply().getResult().getCode() == AdminResult.Code.NOT_PRIMARY);
+                .allMatch(reply ->
+                        reply.envelope().getAdminReply().getResult().getCode() == AdminResult.Code.NOT_PRIMARY);
         cancellation.remove();
         assertOnlyFirstNeedsReview(awaitSalvage(keys));
     }

@@ -106,6 +106,22 @@ class SecondPathTest extends Scenario {
                 .isFalse();
     }
 
+    /** A witness compares histories by the last record's epoch ID. An empty log has none, like one of an earlier release. */
+    @SeededTest
+    void asksNoWitnessForALogWithoutAnEpochId(long seed) {
+        start(seed);
+        standby.destroy();
+        PacketFilter stream = network.dropPackets(matchTo(standby, MessageCase.FETCH_REPLY));
+        List<Packet> fetches = recordPackets(matchFrom(standby, MessageCase.FETCH));
+        standby.start();
+
+        writePayout();
+        cluster.runFor(5_000);
+
+        assertThat(fetches).extracting(Packet::destination).containsOnly(firstPrimary.getName());
+        stream.remove();
+    }
+
     @SeededTest
     void takesNoUncommittedChunk(long seed) {
         start(seed);

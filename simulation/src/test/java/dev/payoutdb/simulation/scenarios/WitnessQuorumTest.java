@@ -2,11 +2,11 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.WitnessAppendReply;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
@@ -83,8 +83,9 @@ class WitnessQuorumTest extends EvidenceOnlyScenario {
         central.restoreDisk(rolledBackDisk);
         central.start();
         // The new incarnation refuses every append until one has named it. It gets no further append, and so no record.
-        List<Packet> confirmations = recordPackets(matchFrom(central, MessageCase.WITNESS_APPEND_REPLY).and(
-                packet -> packet.envelope().getWitnessAppendReply().getResult() != WitnessAppendReply.Result.UNCONFIRMED_GRANT));
+        List<Packet> confirmations = recordPackets(matchFrom(central, MessageCase.WITNESS_APPEND_REPLY)
+                .and(packet -> packet.envelope().getWitnessAppendReply().getResult()
+                        != WitnessAppendReply.Result.UNCONFIRMED_GRANT));
         network.dropPackets(appendsToCentral.and(packet -> !packet.equals(readmission) && !confirmations.isEmpty()));
         runUntil("the restarted witness has accepted the grant", () -> !confirmations.isEmpty());
         cluster.runFor(500);
