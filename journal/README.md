@@ -146,6 +146,8 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [The comparison with PostgreSQL](postgres-comparison.md)
 - [CPU time of a payout and a read](cpu-per-payout.md)
 - [The CPU time around the state machine](front-end-cpu.md)
+- [The primary's loop, and what is left of the cluster's CPU time](primary-loop.md)
+- [Writes far above a primary's rate](write-overload.md)
 - [A batched payout's CPU time in 0.3.0 and 0.4.0](batched-payout-cost.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 - [What the redesigns of 0.7.0 cost](cost-of-redesigns.md)
