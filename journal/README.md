@@ -38,6 +38,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Switchovers that nobody notices](switchover.md)
 - [Degraded primaries](degraded-primaries.md)
 - [One admission check with typed blockers](admission-blockers.md)
+- [A gap without a full collection](failover-pauses.md)
 
 ## Lost data
 
@@ -107,6 +108,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [JSON without a parser or a generator, for the ordinary case](plain-json.md)
 - [A router's first requests](warm-up.md)
 - [Time ranges and rare states](time-ranges.md)
+- [Writes far above a primary's rate](write-overload.md)
 
 ## Storage
 
@@ -146,8 +148,6 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [The comparison with PostgreSQL](postgres-comparison.md)
 - [CPU time of a payout and a read](cpu-per-payout.md)
 - [The CPU time around the state machine](front-end-cpu.md)
-- [The primary's loop, and what is left of the cluster's CPU time](primary-loop.md)
-- [Writes far above a primary's rate](write-overload.md)
 - [A batched payout's CPU time in 0.3.0 and 0.4.0](batched-payout-cost.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 - [What the redesigns of 0.7.0 cost](cost-of-redesigns.md)
@@ -155,6 +155,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Measuring the work toward ten times the load](tenfold-load-results.md)
 - [400 shards and 300 million accounts](four-hundred-shards.md)
 - [A payday at full size](payday-at-full-size.md)
+- [The primary's loop, and what is left of the cluster's CPU time](primary-loop.md)
 
 ## Tests and reviews
 
