@@ -45,3 +45,28 @@ The manual had these details until it was shortened for 0.7.0.
 
 New payouts get half of each batch. They wait in memory, and take turns of 100: among employers, and then among each one's runs. A new run has the next turn. Beyond 50,000 payouts, the largest run
 is dropped from memory, and is read from the pending index, oldest first. After a failover, a background scan of that index finds the small runs. The code is in `outbox.FairQueue` and `outbox.BacklogPoller`.
+
+## During a release
+
+One shard and all other processes ran on 4 cores, at a load average of 110 to 250. It released 100,000 payouts in runs of 5, to a bank that took 60 requests of 100 payouts a second, in 200 ms each.
+Three times a second a client submitted a run of 3 rows: of a releasing employer, of `default`, or one that it then approved. Times end at the bank's last receipt of that run. Each build ran once.
+
+| Build | Unapplied release records | Runs decided at once | Slowest acknowledgement | Median of each kind | Slowest | Over 2 s |
+|---|---|---|---|---|---|---|
+| 141adfbab | 8 | 2,000 | 2.0 s | 0.32 to 0.44 s | 3.65 s | 8 of 73 |
+| An intermediate one | 2 | 250 | 1.3 s | 0.41 to 0.46 s | 1.82 s | 0 of 70 |
+| aa3b4929c | 2 | 500 | 1.0 s | 0.35 to 0.44 s | 1.69 s | 0 of 70 |
+
+The time went into the acknowledgement, not into the outbox. A run needs several commits in series, and each waited for the release's records. The two limits were lowered together, so the gain of each is unknown.
+The releases took 24.8, 23.6 and 23.7 s. `bench payday` without a failover gave 5,658 payouts a second before and 8,733 after, in one noisy pair, so no cost was seen.
+
+A second cause was found by reading. A run that only an approval had held joined the queue of the released runs, where each later one goes first. It now joins the new runs. The first two versions of its test passed without
+that change: in one the urgent run was the oldest of the backlog, and in both it had another employer's turn. In a third, a pause of the outbox rebuilt the queue.
+
+**A bank with a very low request rate still delays urgent runs.** At 4 requests of 1,000 payouts a second, on aa3b4929c, the medians were 1.1 to 1.3 s, but 32 of 110 runs took over 2 s, and the slowest 24 s. The three gateways returned
+8,752 payouts after their deadline, 2,615 unwritten, and 5,030 that the bank had throttled. At 60 requests a second they returned none. A throttled request waits for its verification by design.
+The deadlines probably pass because a second gateway starts with 5% of the rate, which is one request in 5 s. That was not confirmed, and is not fixed.
+
+## Listing
+
+On the same 4 cores, one shard held 500,000 runs of one row for 20 employers. The first 100 runs of the day took 0.07 to 0.13 s in five requests, and those of one employer 0.02 to 0.03 s. The first 100 held runs took 0.01 to 0.04 s.
