@@ -214,3 +214,5 @@ Its crash paid again after 4.2 s at most. After the region's loss, the shards si
 **A single probe overstates a failover.** The home shard's probe timed out just at the promotion, and its retry queued behind the backlog: 18.0 s, where another new payout had arrived by 12.7 s. The time is now that of the first among the probes and each epoch's first commits.
 
 `bench load` cannot send the runs of many employers: a key and its account would need the same employer's prefix, and the generator draws them independently. That was not built.
+
+Run 5 had two very slow machines: one with two standbys, and the bank's. Run 6 repeats it unchanged on other machines, to tell their share from a regression. Both are reported, whatever it shows.
