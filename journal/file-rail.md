@@ -75,6 +75,9 @@ Another model paid a wage twice in four more ways, again through a replacement. 
 The replacement of an unconfirmed payout stays `pending`, with the condition `replacements_unconfirmed`. A decline, as for `original_open`, needs no new field, but costs an operator's reissue after each restart of a gateway.
 Failing the lookup would make an outage of the whole bank out of one report. A dishonor within the last `report_interval_ms`, or after the replacement is queued, still comes too late, and raises its conflict.
 
+On efdb3ce1, three of the tester's four cases delivered one entry. The fourth ended by deleting the unusable report, which released the replacement, and so paid twice. With the report corrected instead, the replacement was cancelled.
+Deleting or ignoring a report is the operator's statement that it has nothing of use, and the alarm now says so.
+
 ### A payment by other means
 
 At an API bank, the log shows a manual delivery under the payout's key. The archive cannot, so the runbook's procedure paid twice: pause, deliver, resume. Only a sentence of the manual warned of it.
@@ -115,6 +118,29 @@ The check for a known key came later. With it, submitting took 21.5 s of CPU tim
 That run's file took 22 s, with 10 s of CPU time.
 
 The archive had 639 MB. One gateway writes one segment at a time, so a bucket that takes 100 ms to check the last and to write the next limits it to about 24,000 payouts a second with requests of 5,000, and 38,000 with 20,000. That is computed, not measured.
+
+## Real processes at each step of a file
+
+A cluster of one shard had its archive in SeaweedFS, behind a proxy, and sent its files to an SFTP server of Apache MINA. Both stopped the gateway's request at a chosen step, while processes were killed and their disks deleted.
+The bank was a script that moved each file out of the inbound directory, counted its entries by account number, and settled it. Each round had 500 new payouts.
+
+| The gateway's request was stopped | At |
+|---|---|
+| After its effect, before its reply | The submission's segment, "started", the archived copy, the first bytes of the upload, "staged", the rename, and "sent" |
+| At its start | The upload's open |
+| Before its effect, which followed 14 s after the fault, so after the lease had expired | "Staged", the rename, and the report's import |
+
+| Destroyed at each of these 11 steps | Commit | Entries | Arrived once, and `paid` |
+|---|---|---|---|
+| The gateway that made the request | aa3b4929 | 5,500 | 5,500 |
+| The primary | aa3b4929 | 5,500 | 5,500 |
+| That gateway's region, or the primary's if the gateway was in the third site | aa3b4929 | 5,500 | 5,500 |
+| All three sites. The cluster was restored from a backup that preceded every round, and the round was submitted again. | efdb3ce1 | 5,500 | 5,500 |
+
+No payout needed a resolution. In the two runs that were audited to their end, no file was left in the staging directory, and `audit` balanced against the bucket. The script found no fault of the rail. It is no test of the suite, because its 44 rounds take about 25 minutes.
+The sites had no latency, the archive and the SFTP server never failed, and no request was dropped before its effect. `RailSimulationTest` has such faults.
+
+Our script first found the gateway by the source port of its connection alone, which another connection can have too. It once destroyed a witness instead.
 
 ## The simulated ACH bank
 
