@@ -60,8 +60,8 @@ Three times a second a client submitted a run of 3 rows: of a releasing employer
 The time went into the acknowledgement, not into the outbox. A run needs several commits in series, and each waited for the release's records. The two limits were lowered together, so the gain of each is unknown.
 The releases took 24.8, 23.6 and 23.7 s. `bench payday` without a failover gave 5,658 payouts a second before and 8,733 after, in one noisy pair, so no cost was seen.
 
-A second cause was found by reading. A run that only an approval had held joined the queue of the released runs, where each later one goes first. It now joins the new runs. The first two versions of its test passed without
-that change: in one the urgent run was the oldest of the backlog, and in both it had another employer's turn. In a third, a pause of the outbox rebuilt the queue.
+A second cause was found by reading. A run that only an approval had held joined the queue of the released runs, where each later one goes first. It now joins the new runs. Its test passed without
+that change as long as it paused the outbox, probably because the resume rebuilds the queue. It now drops the gateways' pulls instead.
 
 **A bank with a very low request rate still delays urgent runs.** At 4 requests of 1,000 payouts a second, on aa3b4929c, the medians were 1.1 to 1.3 s, but 32 of 110 runs took over 2 s, and the slowest 24 s. The three gateways returned
 8,752 payouts after their deadline, 2,615 unwritten, and 5,030 that the bank had throttled. At 60 requests a second they returned none. A throttled request waits for its verification by design.
