@@ -69,4 +69,4 @@ The deadlines probably pass because a second gateway starts with 5% of the rate,
 
 ## Listing
 
-On the same 4 cores, one shard held 500,000 runs of one row for 20 employers. The first 100 runs of the day took 0.07 to 0.13 s in five requests, and those of one employer 0.02 to 0.03 s. The first 100 held runs took 0.01 to 0.04 s.
+On aa3b4929c and the same 4 cores, one shard held 500,000 runs of one row for 20 employers. The first 100 runs of the day took 0.06 to 0.12 s in five requests, and those of one employer 0.01 to 0.02 s. The first 100 held runs took 0.01 to 0.03 s.
