@@ -442,3 +442,12 @@ It read the removed lines of most tests and checks, and ran nothing. It found th
 | Two limits in `BankBehaviorTest` grew, and `EmployerTest` lets a rerun under another employer pay once. | They stay, for the reasons above. |
 
 After that review, `PayFileCorrectionTest.paysOneOfTwoAdmittedCorrections` began to expect a finding and a confirmation before its second correction. A second model found that as strict. It found the simulation's excuse of a gateway with a damaged store weaker, because it covers all of that process's pulls, and two tests of the file rail, which we strengthened.
+
+## Seeds 4785 and 113506
+
+**Seed 4785 was a fault of the harness.** It rolled back every disk but one west node's, and forced a failover to that node. While the other four were still loading its snapshot, it destroyed that node's disk, which had the last copy.
+The assumptions allow only one region's nodes to have lost data at a time. The restore and the region's loss already told the harness's `DataLossBudget` so, and this rollback did not. It now counts the other region's rolled-back nodes until they have caught up.
+The product behaved as it should: no node took an epoch, and each named the missing records.
+
+**Seed 113506 is open.** After a restore, a power cut restarted the primaries and a witness. Each shard then read the bank's whole log four times in a row, at 16 s a read, and refused payouts for longer than the audit's 60 s.
+One read could serve all of those checks. That was found after the release's code was frozen, so it is a known issue.

@@ -252,6 +252,11 @@ final class UndetectedRollback {
                     "a forced epoch starts",
                     STEP_TIMEOUT_MS,
                     () -> cluster.getModel(shard).getEpoch() > oldEpoch);
+            // The rollback took records from the other region's nodes, and no witness has them either.
+            faults.getBudget()
+                    .recordLoss(cluster.getNodes(shard).stream()
+                            .filter(other -> other.getSite() != node.getSite() && !sparedNodes.containsKey(other))
+                            .toList());
         }
     }
 

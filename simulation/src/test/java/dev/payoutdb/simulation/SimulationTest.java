@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hasher;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     private static final int SEED_COUNT =
@@ -70,6 +72,18 @@ class SimulationTest {
                         .formatted(failure.seed(), failure.violation().getMessage()))
                 .isEmpty();
         assertThat(runner.getPathSeedCounts().keySet()).containsAll(REQUIRED_PATHS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each recovery reads the bank's whole log again", withExceptions = AssertionError.class)
+    void acceptsPayoutsInTimeAfterARestoreAndARestartAtASlowBank() {
+        Simulation.Outcome outcome = Simulation.runSeed(113_506);
+        runSetUp(() -> assertThat(outcome.violation())
+                .satisfiesAnyOf(
+                        violation -> assertThat(violation).isNull(),
+                        violation -> assertThat(violation.getCheckName()).isEqualTo("shard-refuses-writes")));
+
+        assertThat(outcome.violation()).isNull();
     }
 
     @ParameterizedTest(name = "seed={0}")
