@@ -2,6 +2,8 @@ package dev.payoutdb.testbed.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.testbed.cluster.ClusterOptions;
 import dev.payoutdb.testbed.cluster.ClusterProcess;
 import dev.payoutdb.testbed.cluster.WitnessLayout;
 import java.io.IOException;
@@ -33,7 +35,12 @@ class HttpApiIT {
 
     @BeforeAll
     static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-        api = new ApiFixture(directory, WitnessLayout.THREE_SITES);
+        ClusterOptions options = new ClusterOptions(directory).setWitnessLayout(WitnessLayout.THREE_SITES);
+        if (ClusterOptions.isSmallMachine()) {
+            // On two processors, the cluster's cold JVMs need over 10 s for the largest batch.
+            options.putSetting(Setting.WRITE_TIMEOUT_MS, 40_000);
+        }
+        api = new ApiFixture(options);
     }
 
     @AfterAll
