@@ -167,7 +167,6 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [What a client's record shows of epoch IDs and the bank's identity](history-check-of-epochs-and-banks.md)
 - [The schedule of the tests](test-schedule.md)
 - [Reviews of changed tests](test-review.md)
-- [The regression checks of 0.7.0](release-regression.md)
 - [Promise audit](promise-audit.md)
 - [Design review](design-review.md)
 - [Library assumptions and a safety review](library-assumptions.md)
@@ -177,3 +176,4 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Leads about witnesses and storage that showed no new bug](leads-of-witnesses.md)
 - [Changes and fixes by release](fixes-by-release.md)
 - [A shorter manual](manual.md)
+- [The regression checks of 0.7.0](release-regression.md)
