@@ -4,7 +4,7 @@
 
 One machine cannot show whether 40 shards, with their shared witnesses, gateways and routers, carry 30 million payouts in 10 minutes, with 120,000 a second for 60 s and 200,000 reads a second,
 through a primary's crash and a region's loss with gaps of 500,000. By the [CPU costs](tenfold-load-results.md), the peak needs over 60 cores, and 40 recoveries at once need more.
-Runs 1 and 3 were rehearsals with 6 shards. Each figure is from one run. [Run 4](#where-the-time-goes-run-4-on-5a6493d0) has the newest.
+Runs 1 and 3 were rehearsals with 6 shards. Each figure is from one run. [Runs 5 and 6](#where-the-time-goes-runs-5-and-6-on-aa3b4929) have the release's.
 
 ## Conditions
 
@@ -216,3 +216,94 @@ Its crash paid again after 4.2 s at most. After the region's loss, the shards si
 `bench load` cannot send the runs of many employers: a key and its account would need the same employer's prefix, and the generator draws them independently. That was not built.
 
 Run 5 had two very slow machines: one with two standbys, and the bank's. Run 6 repeats it unchanged on other machines, to tell their share from a regression. Both are reported, whatever it shows.
+
+## Where the time goes: runs 5 and 6, on aa3b4929
+
+This is the release's code. The layout and the schedule are those of run 4, with `--pay-run-fraction 0.02`, which gives the home shard of `default` 2,400 rows a second at the peak. Each stall lasted 178 s.
+Shard 0's role had not returned to east by the region's loss, so 39 shards failed over. The runs had different machines. In run 5, one generator started 6 s late.
+
+| The job | Run 5 | Run 6 | Run 4 | Limit, counted as above |
+|---|---|---|---|---|
+| Payouts at the bank | 30,168,045 | 30,106,602 | 30,086,042 | |
+| Half; 90%; all of them | 166; 273; **324 s** | 158; 266; **303 s** | 158.5; 267; 303.5 s | 302.3 s |
+| A second, over the 207 s of the peak before the loss: acknowledged; at the bank; reads | 120,300; 115,600; 196,500 | 120,100; 120,100; 199,700 | 120,000; not recorded; 199,000 | As offered |
+| A crash at the peak, with 587,000 entries | **6.4 s** | **7.9 s** | 5.5 s | 1.2 s |
+| The region's loss at the peak: the median shard; the last | 8.9; **50.8 s** | 7.7; **14.6 s** | 10.6; 27.6 s | 2.2 s |
+| Payouts that a generator gave up after 60 s | 6,458 | 0 | 0 | |
+| Moves of a primary without a fault: before the load; under it | 4; 5 | 0; 0 | Not recorded; 2 to 4 | |
+| Cores at the peak: nodes, routers, witnesses, gateways | 92: 53, 31, 5, 2 | 74: 42, 26, 4, 2 | 79: 45, 28, 4, 2 | |
+
+**Some gaps were easier than their ledgers.** The ledgers had 513,000 to 637,000 entries, except for one of 353,000 in run 5. But a standby that wrongly suspects its primary copies from a witness, which the stall does not block.
+By the copies' first positions, 11 standbys of run 5 lacked only 142,000 to 478,000 payouts. In run 6 one lacked 458,000, and the crashed shard's lacked 533,000. Runs 2 and 4 were not examined for this.
+
+| Phase, in seconds from its start: first shard, 50%, 90% and last | Run 5 | Run 6 |
+|---|---|---|
+| The payday: a shard's last sampled receipt | 320.5, 321.7, 322.0, 322.2 | 301.9, 302.4, 302.5, 302.5 |
+| The region's loss: detected | 1.2, 1.3, 1.4, 1.5 | 1.2, 1.3, 1.3, 1.4 |
+| Sealed | 1.4, 1.6, 1.7, 1.7 | 1.4, 1.6, 1.8, 1.8 |
+| Gap copied | 1.5, 5.3, 8.4, 11.0 | 3.9, 6.3, 8.1, 8.6 |
+| Promoted | 2.4, 8.4, 12.6, 48.8 | 4.8, 7.4, 9.8, 11.0 |
+| Signed off | 2.4, 8.4, 12.7, 48.8 | 4.8, 7.4, 9.8, 13.3 |
+| A new payout at the bank | 2.7, 8.9, 13.7, **50.8** | 5.4, 7.7, 10.2, **14.6** |
+| The crash: detected, sealed, copied, signed off | 0.3, 0.4, 3.4, 5.8 | 0.2, 0.4, 5.1, 7.5 |
+
+| Requests: p50 and p99 in ms, in the seconds | 70–232, peak | 232–257, peak and crash | 257–272, the region's loss | 272–302, in west |
+|---|---|---|---|---|
+| Run 5: acknowledgement | 545, 3,506 | 387, 6,128 | 10,093, 13,369 | 10,093, 31,064 |
+| From the request to its receipt, of every 199th payout | 4,751, 61,204 | 8,483, 53,113 | 11,531, 56,634 | 1,180, 42,699 |
+| Read | 52, 5,505 | 47, 6,357 | 2,294, 12,976 | 80, 8,225 |
+| Reads that were refused, failed or dropped | 1.4% | 2.8% | 34% | 9% |
+| Run 6: acknowledgement | 137, 3,277 | 733, 8,159 | 10,027, 12,780 | 5,669, 19,530 |
+| From the request to its receipt | 410, 2,810 | 298, 8,124 | 7,905, 20,302 | 608, 9,840 |
+| Read | 15, 774 | 22, 2,736 | 1,942, 10,617 | 23, 4,424 |
+| Reads that were refused, failed or dropped | 0.08% | 0.08% | 23% | 1.6% |
+
+The series of [run 5](data/payday-run-5.csv) and [run 6](data/payday-run-6.csv) have every second. In run 6, acknowledgements were normal again 31 s after the loss. Of its 704,000 unanswered reads, the routers refused 14,000.
+Run 6's acknowledgements also stalled for up to 5 s between seconds 55 and 90, which set the peak's p99. We did not find the cause. Its p99 was 0.2 to 0.5 s in the later seconds that we read.
+
+**Other shards' reads in the crash.** The sampled account reads of the other 39 shards had a p99 of 934 and 538 ms in the two 5 s before run 6's crash, and of 626 and 851 ms in the two after it. Their p90 rose from 82 and 103 ms to 180 and 144.
+In run 5 the p99 was 3.6 to 4.4 s throughout. So the rise of 16 times that [three shards on one machine](held-reads.md#three-shards) showed does not appear here, although these machines' own tail could hide one of its size. Nothing was changed for it.
+
+| Mean share of a machine's time in run 6, and in run 5 in brackets | Computing | Sending: the kernel and the tunnel's share of it | Waiting for disk | Withheld | Idle |
+|---|---|---|---|---|---|
+| Peak: east nodes | 23% (30) | 29%, 11% (29, 11) | 1% (1) | 12% (11) | 35% (29) |
+| Peak: routers and generators | 29% (37) | 31%, 8% (31, 8) | 0% (0) | 6% (9) | 34% (23) |
+| Peak: central witnesses | 10% (13) | 30%, 12% (33, 14) | 5% (5) | 10% (12) | 46% (37) |
+| Peak: central gateways | 12% (15) | 13%, 6% (17, 7) | 0% (0) | 4% (7) | 71% (61) |
+| Peak: the bank | 13% (16) | 9%, 3% (10, 4) | 0% (0) | 10% (40) | 67% (34) |
+| The region's loss, up to its 90%: west nodes | 36% (46) | 24%, 6% (25, 7) | 0% (0) | 10% (5) | 30% (24) |
+| West witnesses | 10% (10) | 27%, 8% (28, 9) | 3% (2) | 19% (15) | 40% (44) |
+| Central witnesses | 28% (20) | 33%, 11% (26, 10) | 2% (2) | 5% (9) | 31% (42) |
+| Routers and generators | 48% (54) | 21%, 5% (22, 5) | 0% (0) | 7% (4) | 25% (20) |
+
+### Why the last were last
+
+- **Run 5's two last shards shared one slow machine,** and paid after 42.1 and 50.8 s. The third-last paid after 14.2 s. That machine lost 13 to 19% of its time to the hypervisor, and was 4 to 8% idle until the first of them had recovered.
+  One standby's loop took about 18 CPU seconds, against a mean of under 6 in run 6. Its machine also had the crashed shard's follower, which had just loaded a snapshot, and took 1.5 cores to catch up.
+  We did not separate a slower processor from the cost of the routers' resent writes. The other follower of such a shard has the same gap, so no rule moves the role.
+- **Every batch waited for those two shards,** so acknowledgements took 10 s until the load ended. Of the 6,413 payouts that were never acknowledged, 4,551 had been stored, and were paid once.
+- **Run 5's bank was starved.** From second 120, the hypervisor withheld 49 to 60% of its machine, and its requests took about 1 s. The median receipt took 4.8 s, and the shards' own medians were 2 to 33 s.
+  All four gateways then sent, and abandoned 0.9 million payouts, which were pulled again. In run 6, a receipt took 0.41 s, against run 4's 0.95 s.
+- **Run 6's last shard compared every receipt** for 4.8 s, because a gateway's digests differed. Its ledger had no unresolved entry. The second-last paid after 11.6 s, on a machine that lost 39% of its time.
+- **The crashes had slow machines too.** The west witness lost 41% and 34% of its time, and run 6's standby 42%. That copy tried all three witnesses.
+- **Run 5's moves without a fault lost nothing.** Three were failovers in the load's first 8 s, one came at second 101, and one left the slow machine at second 301. Of the four during the cluster's start, three were of degraded primaries.
+
+### The check
+
+All five rules were kept in all 16 histories of both runs, in one pass. Run 5 stored and paid 30,167,881 payouts, and run 6 all of its 30,106,438. With 164 probes each, those are the bank's counts, and it had no second arrival.
+The payouts that were found in ledgers, 21,379,240 and 21,391,354, equal the counts of the 94 and 80 ledgers. None was uncertain or unresolved. 12.3 and 12.9 million reads were checked.
+As before, each ledger's entries were matched against one generator's history only.
+
+The conditions are [those of run 2](#conditions). These were easier than a deployment's: one employer, with 2% of the payouts in undeclared runs; empty shards; clients on their routers' machines, 2 ms from both regions; and a bank without TLS.
+
+### What stands in the way now
+
+| Gap to the limit | The measurement | Next step |
+|---|---|---|
+| The median shard of a region's loss takes 3.5 times its limit. **The copy is now most of it.** | In run 6 it ended at 6.3 s, and the promotion followed 1.1 s later, against 2.3 s in run 4. The witnesses' reading threads waited for a core 4.5 times as long as they ran. The followers' delay left the west machines 30% idle. | One sequential read for all shards of a journal, and witnesses with more than 2 or 3 cores |
+| One slow machine sets the last shard's time: 15 or 51 s. | Run 5 | A second follower on a faster machine could race the standby. It would double the copies. |
+| 23 to 34% of the reads get no answer for 15 s. | No node may answer before its shard has recovered. | A shorter recovery, or followers that answer unchanged rows without a primary |
+| A cold or starved primary can lose its role. | Nine moves in run 5, and none in run 6 | Compiled code at the start, or a higher `failure_timeout_ms` on shared processors |
+| A slow bank's backlog is uneven between shards. | Medians of 2 to 33 s in run 5 | Not investigated |
+
+The rehearsals took 32 core-hours, and each full run 63 to 69. Still not measured at this size: many employers, a large history, and a rate above 120,000 a second.
