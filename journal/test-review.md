@@ -445,9 +445,9 @@ After that review, `PayFileCorrectionTest.paysOneOfTwoAdmittedCorrections` began
 
 ## Seeds 4785 and 113506
 
-**Seed 4785 was a fault of the harness.** It rolled back every disk but one west node's, and forced a failover to that node. While the other four were still loading its snapshot, it destroyed that node's disk, which had the last copy.
+**Seed 4785 was a fault of the harness.** It rolled back every disk but the two west nodes', and forced a failover to the one that was further ahead. While the other four were still loading its snapshot, it destroyed that node's disk, which had the last copy.
 The assumptions allow only one region's nodes to have lost data at a time. The restore and the region's loss already told the harness's `DataLossBudget` so, and this rollback did not. It now counts the other region's rolled-back nodes until they have caught up.
-The product behaved as it should: no node took an epoch, and each named the missing records.
+The product behaved as it should: no node took an epoch, and each named the missing records. A reviewing model agreed. The seed now passes, including the check that every replica catches up.
 
 **Seed 113506 is open.** After a restore, a power cut restarted the primaries and a witness. Each shard then read the bank's whole log four times in a row, at 16 s a read, and refused payouts for longer than the audit's 60 s.
 One read could serve all of those checks. That was found after the release's code was frozen, so it is a known issue.
