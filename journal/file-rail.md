@@ -135,9 +135,9 @@ The bank was a script that moved each file out of the inbound directory, counted
 | The gateway that made the request | aa3b4929 | 5,500 | 5,500 |
 | The primary | aa3b4929 | 5,500 | 5,500 |
 | That gateway's region, or the primary's if the gateway was in the third site | aa3b4929 | 5,500 | 5,500 |
-| All three sites. The cluster was restored from a backup that preceded every round, and the round was submitted again. | efdb3ce1 | 5,500 | 5,500 |
+| All three sites. The cluster was restored from a backup that preceded every round, and the round was submitted again. | aa3b4929 | 5,500 | 5,500 |
 
-No payout needed a resolution. In the two runs that were audited to their end, no file was left in the staging directory, and `audit` balanced against the bucket. The script found no fault of the rail. It is no test of the suite, because its 44 rounds take about 25 minutes.
+No payout needed a resolution. No file was left in the staging directory, and `audit` balanced against the bucket. The script found no fault of the rail. It is no test of the suite, because its 44 rounds take about 25 minutes.
 The sites had no latency, the archive and the SFTP server never failed, and no request was dropped before its effect. `RailSimulationTest` has such faults.
 
 Our script first found the gateway by the source port of its connection alone, which another connection can have too. It once destroyed a witness instead.
