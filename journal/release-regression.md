@@ -93,10 +93,8 @@ Both commands of the README ran from a fresh clone of `f384d79d` under `taskset`
 | `RollingUpgradeIT`, `LargePayoutIT` and `ChaosIT`, each alone on two other processors | Passed. The first took 339 s. |
 | The cluster phase | **Did not finish.** It was stopped after 42 minutes, in the sixth of about 50 classes. 85 tests had passed, and **two of `HttpApiIT` had failed.** |
 
-`HttpApiIT` has since got a write timeout of 40 s on at most 4 processors, because its batch of 10,000 payouts needs over 10 s there. That is a looser limit, with the same assertions. The class then passed once on two processors.
-
 `writesReadsAndListsTheLargestBatch` sends 10,000 payouts to cold JVMs, which needed more than the write timeout of 10 s. The next test's read then got 503. The first failure repeated on `aa3b4929`.
-With a write timeout of 40 s, the class passed on two processors in one run. That is a looser limit, and it was found after the freeze. A warm-up before the batch was not tried.
+With a write timeout of 40 s, the class passed on two processors in one run. That is a looser limit, which the class now has on at most 4 processors. A warm-up before the batch was not tried.
 
 ## The checks that 0.6.1 left unfinished
 
