@@ -168,7 +168,6 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [The schedule of the tests](test-schedule.md)
 - [Reviews of changed tests](test-review.md)
 - [Promise audit](promise-audit.md)
-- [The check of the promises of 0.7.0](release-check.md)
 - [Design review](design-review.md)
 - [Library assumptions and a safety review](library-assumptions.md)
 - [Leads in payroll files, payroll commands and the SDK](leads-of-payroll-files.md)
@@ -178,3 +177,4 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Changes and fixes by release](fixes-by-release.md)
 - [A shorter manual](manual.md)
 - [The regression checks of 0.7.0](release-regression.md)
+- [The check of the promises of 0.7.0](release-check.md)
