@@ -30,6 +30,8 @@ The replication lane between nodes of two sites now runs on the bulk threads tha
 
 The loop sheds the 4 µs that the bulk threads gain. The rest of the difference is probably the host, which withheld more time from the first two rows. It moves work, and saves none.
 
+In the [final alternating runs](failover-pauses.md), with the history check, the preload of commit aa3b4929 took 33,003 payouts a second against 17,897. That is **1.84 times,** with pairs of 1.84, 1.79 and 1.85, and includes other changes to applying.
+
 ## What gained nothing, or too little
 
 | Attempt | Result |
@@ -44,6 +46,38 @@ The loop sheds the 4 µs that the bulk threads gain. The rest of the difference 
 | `group_commit_interval_ms=12`, `router_batch_interval_ms=2` and the parallel collector for gateways | 231 against 244 µs, and 16.7 against 17.9 for a key, with 11 and 3 ms more latency |
 
 The last three ran beside their baseline on quarters of one machine, once, and the host withheld a fifth of the CPU time. Their differences are within the noise.
+
+## The final comparison with PostgreSQL
+
+Commit aa3b4929 and PostgreSQL 18, three pairs on 32 AMD EPYC vCPUs. **The two systems of a pair ran at the same time on separate halves,** which were swapped for the second pair, and shared the disk and the memory bus.
+Six alternating runs would have taken half an hour. Only the batched workload had a window of 60 s. All six runs passed the history check.
+
+```sh
+options="--warm-up 40,4,12,8 --duration 35,60,22,22 --workloads single_payouts,batched_payouts,single_reads,bulk_lookups"
+taskset -c 16-31 benchmarks/postgres/run postgres $options &
+taskset -c 0-15 benchmarks/postgres/run payoutdb $options
+```
+
+| Operations for each CPU second | payoutdb | PostgreSQL | Ratio of each pair | **Median of those** | Ratio of the medians | Least acceptable |
+|---|---|---|---|---|---|---|
+| Single payouts | 2,786, 4,312, 2,715 | 2,452, 3,474, 3,234 | 1.14, 1.24, 0.84 | **1.14** | 0.86 | 1.5: missed |
+| Batched payouts | 3,757, 5,895, 4,420 | 3,563, 5,931, 3,806 | 1.05, 0.99, 1.16 | **1.05** | 1.16 | 1.2: missed |
+| Single reads | 15,993, 17,942, 13,832 | 8,817, 9,079, 8,569 | 1.81, 1.98, 1.61 | **1.81** | 1.81 | 2: missed |
+| Bulk lookups | 66,347, 62,661, 51,002 | 65,526, 67,153, 55,412 | 1.01, 0.93, 0.92 | **0.93** | 0.96 | 1.2: missed |
+
+The vCPUs waited for the host for 726, 49 and 3,039 s, so only the second pair had a quiet host, and the ratio of the medians compares different pairs. In the third, neither system held the offered rate of single payouts, PostgreSQL did not hold that of reads, and 7,500 of its batched payouts got no reply at an attempt.
+**No change saved CPU time, so the differences from earlier comparisons are not gains.** They follow the host and the longer warm-up.
+
+| The second pair | Total, µs | Followers | Primary | Routers, or the service | Gateways | Witnesses | Coordinators | JIT, of the total | p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| A single payout | 232 | 60 | 50 | 65 | 27 | 25 | 6 | 14 | 71 |
+| In PostgreSQL | 288 | 108 | 116 | 64 | | | | 0 | 21 |
+| A batched payout | 170 | 64 | 42 | 16 | 20 | 23 | 5 | 10 | 63 |
+| In PostgreSQL | 169 | 71 | 83 | 15 | | | | 0 | 28 |
+| A single read | 56 | 10 | 2 | 37 | 2 | 2 | 2 | 3 | 24 |
+| In PostgreSQL | 110 | 50 | 0 | 60 | | | | 0 | 29 |
+| A looked-up key | 16.0 | 7.2 | 0.6 | 6.3 | 0.7 | 0.7 | 0.6 | 0.4 | 26 |
+| In PostgreSQL | 14.9 | 9.4 | 0.1 | 5.4 | | | | 0 | 8 |
 
 ## What stands in the way
 
