@@ -47,6 +47,7 @@ The read-ahead and delivery checks are plain counts, and nothing was planted in 
 | Requests | **`aa3b4929`** | 150 s, 15,852 requests, 21,642 payouts, 12 ledgers | Passed |
 | Requests, with small storage limits | `4f0d4b38` | 240 s, 14,764 requests, 43,970 payouts, 12 ledgers | Passed |
 | Wages, `nacha`, a restore | **`aa3b4929`** | 598 payouts, 356 paid workers | Passed. A first attempt with the same seed ended in the gateway's crash. |
+| Wages, HTTP, a restore | **`aa3b4929`** | 575 payouts, 356 paid workers | Passed |
 | Wages, `nacha`, one and two restores | `4f0d4b38`, `f384d79d` | 649 and 1,407 paid workers | Nobody was paid twice. In the second, six rows were unpaid; the two that were traced had an unsubmitted amendment. |
 | Wages, HTTP, one and two restores | `f384d79d`, `e0b469ff` | 784 and 1,684 paid workers | Passed |
 | Wages, HTTP, a forced failover in which one shard lost 20 s | `e0b469ff` | 989 paid workers | Passed, after the last [change of the checker](#changes-to-the-checkers) |
