@@ -105,3 +105,19 @@ With a write timeout of 40 s, the class passed on two processors in one run. Tha
 | Three changed tests and `81c5286b` without a review | Reviewed in [test-review.md](test-review.md) |
 | A replacement's race with a write-off | [Decided](payout-lifecycle.md#a-replacements-race-with-a-write-off). The guarantee is strict again, `PayRunHistory` and `LogModel` check it, and the mutant `replacement-behind-order` is caught. |
 | The whole suite on two processors | **Still open** |
+
+## New simulation seeds
+
+17,000 seeds ran beside the 5,000 of CI, of the 30,000 that were planned. None paid twice or lost a payout. Five failed another check.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| `f384d79d` | 100,000 to 105,999 | 105193: an [unchecked receipt](bank-log-checks.md#a-payout-that-changes-before-its-receipt-is-checked), which is fixed |
+| About `816ab729` | 110,000 to 114,999 | 113506: [repeated reads of the bank's log](test-review.md#seeds-4785-and-113506), which is open |
+| `10852622`, the release's code | 200,000 to 205,999 | The three below, which are known issues without a test |
+
+| Seed | Check | What the trace shows |
+|---|---|---|
+| 201173 | `switchover-with-gap` | A follower installed a snapshot, took the role from a slow primary at once, and copied ten records from a witness. They count as its gap. |
+| 202859 | An upgrade's finalization within 60 s | After a forced failover, three nodes copied one node's files in pages of 236 bytes. The first needed 52 s for 548 KB. |
+| 204879 | `invalid-result-ignored` | The primary's wall clock was 2,183 s behind, so a payout was not yet overdue by that clock. |
