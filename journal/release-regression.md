@@ -114,7 +114,7 @@ With a write timeout of 40 s, the class passed on two processors in one run. Tha
 |---|---|---|
 | `f384d79d` | 100,000 to 105,999 | 105193: an [unchecked receipt](bank-log-checks.md#a-payout-that-changes-before-its-receipt-is-checked), which is fixed |
 | About `816ab729` | 110,000 to 114,999 | 113506: [repeated reads of the bank's log](test-review.md#seeds-4785-and-113506), which is open |
-| `10852622`, the release's code | 200,000 to 205,999 | The three below, which are known issues without a test |
+| `10852622`, the release's code | 200,000 to 205,999 | The three below, which are known issues |
 
 | Seed | Check | What the trace shows |
 |---|---|---|

@@ -77,11 +77,34 @@ class SimulationTest {
     @Test
     @ExpectedToFail(value = "Each recovery reads the bank's whole log again", withExceptions = AssertionError.class)
     void acceptsPayoutsInTimeAfterARestoreAndARestartAtASlowBank() {
-        Simulation.Outcome outcome = Simulation.runSeed(113_506);
+        assertSeedPasses(113_506, "shard-refuses-writes");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The target copies the last records from a witness", withExceptions = AssertionError.class)
+    void switchesOverWithoutAGapRightAfterASnapshot() {
+        assertSeedPasses(201_173, "switchover-with-gap");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A source reads one page at a time for all readers", withExceptions = AssertionError.class)
+    void servesSeveralFileCopiesInTimeWithTheSmallestPages() {
+        assertSeedPasses(202_859, "no-progress");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The settlement timeout uses the wall clock", withExceptions = AssertionError.class)
+    void reportsAnOverduePayoutInTimeWithAClockThatIsBehind() {
+        assertSeedPasses(204_879, "invalid-result-ignored");
+    }
+
+    /** A failure of any other check than {@code knownCheckName} fails the set-up. */
+    private static void assertSeedPasses(long seed, String knownCheckName) {
+        Simulation.Outcome outcome = Simulation.runSeed(seed);
         runSetUp(() -> assertThat(outcome.violation())
                 .satisfiesAnyOf(
                         violation -> assertThat(violation).isNull(),
-                        violation -> assertThat(violation.getCheckName()).isEqualTo("shard-refuses-writes")));
+                        violation -> assertThat(violation.getCheckName()).isEqualTo(knownCheckName)));
 
         assertThat(outcome.violation()).isNull();
     }
