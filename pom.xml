@@ -5,7 +5,7 @@
 
   <groupId>dev.payoutdb</groupId>
   <artifactId>payoutdb</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>A sharded payout database with asynchronous replication and an exact gap ledger.</description>
 

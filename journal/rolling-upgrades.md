@@ -40,6 +40,18 @@ but only a version that the receiver supports.
 
 The simulation's first model let a refusing process send nothing. An old build on an empty disk then ran forever in two of three seeds. The transport flushes its own announcement before it closes.
 
+### A new cluster's version
+
+Release 0.8.0 is the first with gates, and they guard fixes of double payments. A new cluster that started at the older version would have had those bugs by default, until someone finalized it.
+
+| Who raises a new cluster's version | Why not |
+|---|---|
+| `format` | As above: a replacement witness that is formatted by mistake would finalize a half-upgraded cluster. |
+| `cluster up` and the deployment guide, with `upgrade finalize` | A step that can be forgotten is not a default. |
+| The candidate of a shard's first epoch | Chosen. It has positive evidence: no node, witness or coordinator knows any epoch of the shard. One empty disk in a running cluster does not give that. |
+
+A restore has an applied epoch, so it keeps the backup's version. The simulation's old build is now this code with its gates closed, so its upgrades cross the real gates.
+
 ## Hashes
 
 Protobuf writes unknown fields last, so a build that lacks a field serializes a message differently. Every hash of the servers was checked for that.

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.payoutdb</groupId>
     <artifactId>payoutdb</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>payoutdb-server</artifactId>
   <description>The node, witness, gateway, router and coordinator processes.</description>

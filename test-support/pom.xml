@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.payoutdb</groupId>
     <artifactId>payoutdb</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
 
   <artifactId>payoutdb-test-support</artifactId>

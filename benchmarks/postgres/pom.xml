@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.payoutdb</groupId>
     <artifactId>payoutdb</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>payoutdb-postgres-benchmark</artifactId>

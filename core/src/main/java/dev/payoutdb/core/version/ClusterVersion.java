@@ -20,6 +20,7 @@ public final class ClusterVersion {
     }
 
     private final VersionRange supported;
+    private final int initialVersion;
     private final IntConsumer writer;
     private volatile VersionAnnouncement announcement;
     private volatile boolean hasAcceptedPeer;
@@ -29,7 +30,13 @@ public final class ClusterVersion {
      * @param writer makes a finalized version durable before it returns
      */
     public ClusterVersion(VersionRange supported, int finalizedVersion, IntConsumer writer) {
+        this(supported, supported.newest(), finalizedVersion, writer);
+    }
+
+    /** @param initialVersion the version of a cluster that this process creates */
+    public ClusterVersion(VersionRange supported, int initialVersion, int finalizedVersion, IntConsumer writer) {
         this.supported = supported;
+        this.initialVersion = initialVersion;
         this.writer = writer;
         announcement = createAnnouncement(supported, finalizedVersion);
     }
@@ -66,6 +73,13 @@ public final class ClusterVersion {
 
     public VersionAnnouncement getAnnouncement() {
         return announcement;
+    }
+
+    /** A new cluster has no earlier release to go back to, so it must not run with that release's rules. */
+    public void finalizeInitialVersion() {
+        if (initialVersion > getVersionInEffect()) {
+            finalizeVersion(initialVersion);
+        }
     }
 
     /** Ends the support of earlier versions, for this process and for each one that it reaches. */

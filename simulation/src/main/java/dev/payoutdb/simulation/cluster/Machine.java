@@ -62,6 +62,7 @@ public final class Machine {
     private SimulatedEventLoop loop;
     private ClusterRecords clusterRecords = ClusterRecords.getDefaultInstance();
     private VersionRange installedBuild = VersionRange.SUPPORTED;
+    private int initialVersion = VersionRange.SUPPORTED.newest();
     private ClusterVersion clusterVersion = ClusterVersion.createInMemory();
     private int storedFinalizedVersion;
     private @Nullable Topology ownTopology;
@@ -123,6 +124,11 @@ public final class Machine {
     /** Installs a build that supports {@code versions}. A running process keeps its own. */
     public void installBuild(VersionRange versions) {
         installedBuild = versions;
+    }
+
+    /** Makes a cluster that this machine creates start at {@code version}, as if an earlier release had created it. */
+    public void setInitialVersion(int version) {
+        initialVersion = version;
     }
 
     /** Returns that of the running process, or of the last one. */
@@ -426,6 +432,7 @@ public final class Machine {
         conditions = new Conditions();
         clusterVersion = new ClusterVersion(
                 installedBuild,
+                initialVersion,
                 storedFinalizedVersion,
                 version -> storedFinalizedVersion = spec.kind() == ProcessKind.ROUTER ? 0 : version);
         Environment environment = new Environment(

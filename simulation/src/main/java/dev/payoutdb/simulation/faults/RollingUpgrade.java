@@ -16,7 +16,11 @@ import java.util.List;
  * while old builds run, and starts them afterwards, as when a rollback overlaps the finalization.
  */
 public final class RollingUpgrade {
-    public static final int NEXT_VERSION = VersionRange.SUPPORTED.newest() + 1;
+    /** The build before the upgrade is this code with its gates closed. */
+    public static final VersionRange OLD_BUILD =
+            new VersionRange(VersionRange.SUPPORTED.oldest(), VersionRange.SUPPORTED.oldest());
+
+    public static final int NEXT_VERSION = OLD_BUILD.newest() + 1;
     public static final VersionRange NEXT_BUILD = new VersionRange(NEXT_VERSION - 1, NEXT_VERSION);
 
     private static final long MAX_STEP_INTERVAL_MS = 1_500;
@@ -34,11 +38,20 @@ public final class RollingUpgrade {
         this.cluster = cluster;
         world = cluster.getWorld();
         random = world.random().split();
+        installOldBuild(cluster);
         double installedShare = random.nextDouble(0.6, 1);
         cluster.findMachines(_ -> random.drawChance(installedShare))
                 .forEach(machine -> machine.installBuild(NEXT_BUILD));
         for (int shard : cluster.getShards()) {
             cluster.getMonitor().getHistory(shard).addCommitObserver(record -> verifyRecord(record.content()));
+        }
+    }
+
+    /** Makes {@code cluster}, whose machines must not have started, a cluster of the old build. */
+    public static void installOldBuild(SimulatedCluster cluster) {
+        for (Machine machine : cluster.getMachines()) {
+            machine.installBuild(OLD_BUILD);
+            machine.setInitialVersion(OLD_BUILD.newest());
         }
     }
 
@@ -68,8 +81,7 @@ public final class RollingUpgrade {
             scheduleStep();
             List<Machine> oldMachines = cluster.findMachines(machine -> !hasNextBuild(machine));
             if (random.drawChance(0.2)) {
-                restartWithBuild(
-                        "request.roll-back", random.drawElement(cluster.getMachines()), VersionRange.SUPPORTED);
+                restartWithBuild("request.roll-back", random.drawElement(cluster.getMachines()), OLD_BUILD);
             } else if (oldMachines.isEmpty() || random.drawChance(0.1)) {
                 finalizeVersion();
             } else {

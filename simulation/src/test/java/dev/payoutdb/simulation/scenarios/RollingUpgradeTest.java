@@ -2,6 +2,7 @@ package dev.payoutdb.simulation.scenarios;
 
 import static dev.payoutdb.simulation.faults.RollingUpgrade.NEXT_BUILD;
 import static dev.payoutdb.simulation.faults.RollingUpgrade.NEXT_VERSION;
+import static dev.payoutdb.simulation.faults.RollingUpgrade.OLD_BUILD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.proto.LogRecord;
@@ -10,6 +11,7 @@ import dev.payoutdb.core.version.VersionRange;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.faults.RollingUpgrade;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import java.util.List;
 
@@ -18,8 +20,33 @@ class RollingUpgradeTest extends ForcedScenario {
     private static final int OLD_VERSION = NEXT_VERSION - 1;
 
     @SeededTest
-    void keepsTheRulesWhenANewBuildIsPromoted(long seed) {
+    void startsANewClusterAtTheNewestVersion(long seed) {
         start(seed);
+        awaitReceipts(List.of(writePayout()));
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(listRulesVersions()).containsOnly(VersionRange.SUPPORTED.newest());
+    }
+
+    @SeededTest
+    void keepsTheVersionWhenANewBuildStartsOnAnEmptyDisk(long seed) {
+        startBuild(seed, OLD_BUILD);
+        standby.installBuild(NEXT_BUILD);
+        standby.setInitialVersion(NEXT_VERSION);
+        standby.destroy();
+        firstPrimary.crash();
+
+        awaitPromotionAfter(standby::start);
+        firstPrimary.start();
+        awaitReceipts(writePayouts(3));
+
+        assertThat(standby.getClusterVersion().getVersionInEffect()).isEqualTo(OLD_VERSION);
+    }
+
+    @SeededTest
+    void keepsTheRulesWhenANewBuildIsPromoted(long seed) {
+        startBuild(seed, OLD_BUILD);
+        standby.setInitialVersion(NEXT_VERSION);
         standby.installBuild(NEXT_BUILD);
         restart(standby);
         writePayout();
@@ -35,7 +62,7 @@ class RollingUpgradeTest extends ForcedScenario {
 
     @SeededTest
     void changesTheRulesOnlyWhenTheRecordCommits(long seed) {
-        startNextBuild(seed);
+        startBuild(seed, NEXT_BUILD);
         PacketFilter heldAppends = network.holdPackets(matchNewAppends(LogRecord.KindCase.VERSION_CHANGE));
 
         finalizeVersion();
@@ -49,7 +76,7 @@ class RollingUpgradeTest extends ForcedScenario {
 
     @SeededTest
     void completesTheFinalizationFromOneDiskAfterAPowerCut(long seed) {
-        startNextBuild(seed);
+        startBuild(seed, NEXT_BUILD);
         finalizeVersion();
         runUntil(
                 "one disk has the version",
@@ -64,11 +91,11 @@ class RollingUpgradeTest extends ForcedScenario {
 
     @SeededTest
     void refusesAnOldBuildOnItsOwnDiskAndOnAnEmptyOne(long seed) {
-        startNextBuild(seed);
+        startBuild(seed, NEXT_BUILD);
         finalizeVersion();
         awaitNextRules();
 
-        eastReplica.installBuild(VersionRange.SUPPORTED);
+        eastReplica.installBuild(OLD_BUILD);
         restart(eastReplica);
         assertThat(eastReplica.isRunning()).isFalse();
         eastReplica.destroy();
@@ -81,7 +108,7 @@ class RollingUpgradeTest extends ForcedScenario {
 
     @SeededTest
     void takesTheVersionOfARestoredBackup(long seed) {
-        startNextBuild(seed);
+        startBuild(seed, NEXT_BUILD);
         finalizeVersion();
         awaitNextRules();
         cluster.runFor(OBSERVATION_MS);
@@ -101,9 +128,10 @@ class RollingUpgradeTest extends ForcedScenario {
         confirmAndSignOff();
     }
 
-    private void startNextBuild(long seed) {
+    private void startBuild(long seed, VersionRange build) {
         createCluster(seed, new ClusterConfig());
-        cluster.getMachines().forEach(machine -> machine.installBuild(NEXT_BUILD));
+        RollingUpgrade.installOldBuild(cluster);
+        cluster.getMachines().forEach(machine -> machine.installBuild(build));
         cluster.healAll();
         awaitReceipts(List.of(writePayout()));
         cluster.runFor(OBSERVATION_MS);

@@ -546,6 +546,10 @@ public final class FailureDetector {
         long silenceMs =
                 statuses.stream().mapToLong(WitnessStatus::getSilenceMs).min().orElse(0);
         long nowMs = context.getWallClockMs();
+        if (committedEpoch == 0 && issuedEpoch == 0 && !plan.isForced()) {
+            // No node, witness or coordinator knows an epoch of this shard, so the cluster is new.
+            context.environment().clusterVersion().finalizeInitialVersion();
+        }
         EpochStart.Builder start = EpochStart.newBuilder()
                 .setPrimary(context.getName())
                 .setCause(plan.cause())
