@@ -174,8 +174,10 @@ final class BankTransitions {
         }
         // The unreadable results under the same ID concern the same money.
         PayoutLifecycle reversed = state.withConflicts(state.conflicts()
-                .reverse(other -> other.equals(conflict)
-                        || (other.getReceiptId().equals(returnedId) && !Conflicts.hasAmount(other))));
+                .reverseByReturn(
+                        other -> other.equals(conflict)
+                                || (other.getReceiptId().equals(returnedId) && !Conflicts.hasAmount(other)),
+                        entry));
         // An operator may have resolved the payout after the reversal. Releases before 0.5.0 left the same row without
         // that.
         boolean wasReversed = conflict.getReversed() && !reading.isVersionOfEarlierRules();

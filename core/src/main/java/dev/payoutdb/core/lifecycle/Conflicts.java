@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutReturn;
+import dev.payoutdb.core.proto.ReversingReturn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -143,10 +144,23 @@ public record Conflicts(
         return withReceipts(changed);
     }
 
-    Conflicts reverse(Predicate<ConflictingReceipt> filter) {
+    /** Records an operator's statement that no conflicting receipt has left money with the worker. */
+    Conflicts reverseAll() {
         return withReceipts(receipts.stream()
-                .map(conflict -> filter.test(conflict)
-                        ? conflict.toBuilder().setReversed(true).build()
+                .map(conflict -> conflict.toBuilder().setReversed(true).build())
+                .toList());
+    }
+
+    /** A receipt that is reversed already keeps its evidence. */
+    Conflicts reverseByReturn(Predicate<ConflictingReceipt> filter, PayoutReturn entry) {
+        return withReceipts(receipts.stream()
+                .map(conflict -> filter.test(conflict) && !conflict.getReversed()
+                        ? conflict.toBuilder()
+                                .setReversed(true)
+                                .setReversingReturn(ReversingReturn.newBuilder()
+                                        .setReceiptId(entry.getReceiptId())
+                                        .setLogCursor(entry.getLogCursor()))
+                                .build()
                         : conflict)
                 .toList());
     }

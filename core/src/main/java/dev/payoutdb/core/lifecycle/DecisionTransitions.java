@@ -78,7 +78,7 @@ final class DecisionTransitions {
         if (!settlement.areReceiptsReversed()) {
             return state.withConflicts(settled);
         }
-        PayoutLifecycle reversed = state.withConflicts(settled.reverse(_ -> true));
+        PayoutLifecycle reversed = state.withConflicts(settled.reverseAll());
         return BankTransitions.isResolvedByReversedReceipt(reversed)
                 ? reversed.withDecisions(reversed.decisions().withResolution(null))
                 : reversed;

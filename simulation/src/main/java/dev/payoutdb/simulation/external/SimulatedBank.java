@@ -52,6 +52,7 @@ public final class SimulatedBank {
     private final BankProvider.Limits limits;
     private final int pageSize;
     private final double declineProbability;
+    private String declineCode = "R17";
     private final List<Arrival> arrivals = new ArrayList<>();
     private final Map<String, Arrival> arrivalsByKey = new HashMap<>();
     private final Set<String> foreignKeys = new HashSet<>();
@@ -322,6 +323,10 @@ public final class SimulatedBank {
     public void deleteReturn(String idempotencyKey) {
         world.trace().recordEvent("fault.deleted-return", idempotencyKey);
         keysWithDeletedReturns.add(idempotencyKey);
+    }
+
+    public void setDeclineCode(String code) {
+        declineCode = code;
     }
 
     /** Makes only the log list returns. */
@@ -876,7 +881,7 @@ public final class SimulatedBank {
                 world.scheduler().getNowMs() + faults.visibilityDelayMs(),
                 arrivals.isEmpty() ? 0 : arrivals.getLast().visibleAtMs());
         Receipt receipt = BankProvider.createReceipt(payout, "r" + arrivals.size(), declined).toBuilder()
-                .setCode(declined ? "R17" : "")
+                .setCode(declined ? declineCode : "")
                 .setOrigin(dropsOrigins ? "" : payout.getOrigin())
                 .build();
         // Trace numbers recur.

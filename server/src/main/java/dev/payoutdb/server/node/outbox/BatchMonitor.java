@@ -272,6 +272,7 @@ public final class BatchMonitor {
                 case INVALID -> outcome.addConflicts(ReceiptConflicts.createInvalid(receipt));
                 case RETURN, INVALID_REPETITION -> {}
             }
+            ReceiptConflicts.findDisputedFailure(receipt).ifPresent(outcome::addConflicts);
         }
         return accountIds;
     }

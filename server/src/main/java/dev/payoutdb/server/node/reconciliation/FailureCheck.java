@@ -1,7 +1,8 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.BatchOutcome;
@@ -11,26 +12,28 @@ import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogCursor;
 import dev.payoutdb.core.proto.ReceiptRead;
 import dev.payoutdb.core.proto.ReceiptScan;
-import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.outbox.ReplacementGate;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.Configuration;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.KnownReturn;
 import dev.payoutdb.server.node.state.payout.ReceiptConflicts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Asks the bank whether failed payouts have still failed. A lookup shows a changed result. A return counts only while the bank shows
@@ -42,11 +45,16 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
     /** A single answer may be from another server, so this many scans of the whole log must lack a return. */
     private static final int WHOLE_SCAN_COUNT = 2;
 
+    private static final int MAX_MOVED_RETURNS = 10_000;
+
     private final ShardContext context;
     private final ShardState state;
     private final CommitLog commitLog;
     private final ReceiptReader reader;
     private final ReceiptVerifier verifier;
+
+    /** The cursors of the returns that were not at their stored one, oldest first. They keep a repeated check short. */
+    private final SequencedMap<KnownReturn, ByteString> movedCursors = new LinkedHashMap<>();
 
     FailureCheck(ShardContext context, CommitLog commitLog, ReceiptReader reader, ReceiptVerifier verifier) {
         this.context = context;
@@ -54,20 +62,6 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
         this.commitLog = commitLog;
         this.reader = reader;
         this.verifier = verifier;
-    }
-
-    /** Returns whether {@code payout} has a return whose deletion is not recorded. */
-    static boolean reliesOnReturn(StoredPayoutOrBuilder payout) {
-        return payout.hasBankReturn()
-                && !ReceiptConflicts.isRecorded(payout, ReceiptConflicts.createDeletedReturn(payout));
-    }
-
-    /** Returns whether {@code entry} is the return that {@code payout} has. An unreadable copy opens its own conflict. */
-    static boolean isReturnOf(Receipt entry, StoredPayoutOrBuilder payout) {
-        return entry.getReceiptId().equals(payout.getBankReturn().getReceiptId())
-                && (entry.getReturnedReceiptId().isEmpty()
-                        ? entry.getMayBeReturn()
-                        : entry.getReturnedReceiptId().equals(payout.getReceiptId()));
     }
 
     @Override
@@ -102,24 +96,37 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
         });
     }
 
+    private ByteString getCursor(KnownReturn known) {
+        return movedCursors.getOrDefault(known, known.logCursor());
+    }
+
+    private void recordCursor(KnownReturn known, ByteString cursor) {
+        if (!cursor.isEmpty() && !cursor.equals(getCursor(known))) {
+            movedCursors.putLast(known, cursor);
+        }
+        if (movedCursors.size() > MAX_MOVED_RETURNS) {
+            movedCursors.pollFirstEntry();
+        }
+    }
+
     /** Checks the payouts of one lookup. */
     private final class Search {
         private final String provider;
-        private final List<String> keys;
+        private final Set<String> keys;
 
         /** A payout without a batch may have been paid at any bank, so the absence of a return needs the logs of all. */
         private final Deque<String> unscannedBanks = new ArrayDeque<>();
 
-        /** The payouts whose return no answer has shown yet, in the order of the log. */
-        private final Set<String> unconfirmedKeys = new LinkedHashSet<>();
+        /** The returns that no answer has shown yet, in the order of the log. */
+        private final Set<KnownReturn> unconfirmedReturns = new LinkedHashSet<>();
 
-        private final Map<String, List<String>> keysByReturnId = new HashMap<>();
-        private final Deque<String> keysWithCursor = new ArrayDeque<>();
+        private final ListMultimap<String, KnownReturn> returnsById = ArrayListMultimap.create();
+        private final Deque<KnownReturn> returnsWithCursor = new ArrayDeque<>();
         private Consumer<List<String>> onFinished = _ -> {};
 
         Search(String provider, List<String> banks, List<String> keys) {
             this.provider = provider;
-            this.keys = keys;
+            this.keys = new LinkedHashSet<>(keys);
             for (int count = 0; count < WHOLE_SCAN_COUNT; count++) {
                 unscannedBanks.add(provider);
                 banks.stream().filter(bank -> !bank.equals(provider)).forEach(unscannedBanks::add);
@@ -135,10 +142,8 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
             };
             keys.stream()
                     .map(state::getPayoutView)
-                    .filter(FailureCheck::reliesOnReturn)
-                    .sorted(Comparator.comparingLong(payout -> Protos.parse(
-                                    ReceiptLogCursor.parser(),
-                                    payout.getBankReturn().getLogCursor())
+                    .flatMap(payout -> KnownReturn.listReturns(payout).stream())
+                    .sorted(Comparator.comparingLong(known -> Protos.parse(ReceiptLogCursor.parser(), getCursor(known))
                             .getOffset()))
                     .forEach(this::addReturn);
             reader.scanProvider(
@@ -159,68 +164,73 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
                         if (isComplete) {
                             scanNextPage();
                         } else {
-                            onFinished.accept(keys);
+                            onFinished.accept(List.copyOf(keys));
                         }
                     });
         }
 
-        private void addReturn(StoredPayoutOrBuilder payout) {
-            String key = payout.getEvidence().getIdempotencyKey();
-            unconfirmedKeys.add(key);
-            keysByReturnId
-                    .computeIfAbsent(payout.getBankReturn().getReceiptId(), _ -> new ArrayList<>())
-                    .add(key);
-            if (!payout.getBankReturn().getLogCursor().isEmpty()) {
-                keysWithCursor.add(key);
+        private void addReturn(KnownReturn known) {
+            unconfirmedReturns.add(known);
+            returnsById.put(known.receiptId(), known);
+            if (!getCursor(known).isEmpty()) {
+                returnsWithCursor.add(known);
             }
         }
 
-        /** Returns whether {@code entry} is one of the unconfirmed returns, which it then confirms. */
-        @CanIgnoreReturnValue
-        private boolean confirmReturn(Receipt entry) {
-            boolean isConfirmed = false;
-            for (String key : keysByReturnId.getOrDefault(entry.getReceiptId(), List.of())) {
-                isConfirmed |= (entry.getIdempotencyKey().isEmpty()
-                                || entry.getIdempotencyKey().equals(key))
-                        && isReturnOf(entry, state.getPayoutView(key))
-                        && unconfirmedKeys.remove(key);
+        private void confirmReturn(Receipt entry) {
+            for (KnownReturn known : returnsById.get(entry.getReceiptId())) {
+                if (known.matchesEntry(entry) && unconfirmedReturns.remove(known)) {
+                    recordCursor(known, entry.getLogCursor());
+                }
             }
-            return isConfirmed;
+        }
+
+        /** Returns {@code entry} with each key that it concerns. A return may have changed, and its dishonor may be beside it. */
+        private Stream<Receipt> attributeEntry(Receipt entry, String bank) {
+            if (!entry.getIdempotencyKey().isEmpty()) {
+                return Stream.of(entry).filter(_ -> keys.contains(entry.getIdempotencyKey()));
+            }
+            return Stream.concat(
+                            returnsById.get(entry.getReceiptId()).stream().filter(known -> known.matchesEntry(entry)),
+                            returnsById.get(entry.getReturnedReceiptId()).stream())
+                    // Two banks may use the same receipt ID.
+                    .filter(_ -> bank.equals(provider))
+                    .map(KnownReturn::idempotencyKey)
+                    .distinct()
+                    .map(key -> entry.toBuilder().setIdempotencyKey(key).build());
         }
 
         /** Reads on from the page that had the next return. The cursor is only a hint, so a failure decides nothing. */
         private void scanNextPage() {
-            keysWithCursor.removeIf(key -> !unconfirmedKeys.contains(key));
-            String key = keysWithCursor.poll();
-            if (key == null) {
+            returnsWithCursor.removeIf(known -> !unconfirmedReturns.contains(known));
+            KnownReturn next = returnsWithCursor.poll();
+            if (next == null) {
                 scanNextBank();
                 return;
             }
-            scanLog(
-                    provider,
-                    state.getPayoutView(key).getBankReturn().getLogCursor(),
-                    () -> !unconfirmedKeys.contains(key),
-                    _ -> {
-                        if (unconfirmedKeys.contains(key)) {
-                            // The whole log is read next, which includes the pages of the other returns.
-                            keysWithCursor.clear();
-                        }
-                        scanNextPage();
-                    });
+            scanLog(provider, getCursor(next), () -> !unconfirmedReturns.contains(next), _ -> {
+                if (unconfirmedReturns.contains(next)) {
+                    // The whole log is read next, which includes the pages of the other returns.
+                    returnsWithCursor.clear();
+                }
+                scanNextPage();
+            });
         }
 
         private void scanNextBank() {
             String bank = unscannedBanks.poll();
-            if (bank == null || unconfirmedKeys.isEmpty()) {
-                reportDeletedReturns();
+            if (bank == null || unconfirmedReturns.isEmpty()) {
+                reportConflicts();
                 onFinished.accept(List.of());
                 return;
             }
-            scanLog(bank, ByteString.EMPTY, unconfirmedKeys::isEmpty, isComplete -> {
+            scanLog(bank, ByteString.EMPTY, unconfirmedReturns::isEmpty, isComplete -> {
                 if (isComplete) {
                     scanNextBank();
                 } else {
-                    onFinished.accept(List.copyOf(unconfirmedKeys));
+                    onFinished.accept(unconfirmedReturns.stream()
+                            .map(KnownReturn::idempotencyKey)
+                            .toList());
                 }
             });
         }
@@ -237,13 +247,10 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
                             .setCursor(cursor)
                             .build(),
                     entries -> {
-                        for (Receipt entry : entries) {
-                            // The return's amount may have changed.
-                            if (confirmReturn(entry)
-                                    && !entry.getIdempotencyKey().isEmpty()) {
-                                verifier.verifyLogPage(List.of(entry));
-                            }
-                        }
+                        entries.forEach(this::confirmReturn);
+                        verifier.verifyLogPage(entries.stream()
+                                .flatMap(entry -> attributeEntry(entry, bank))
+                                .toList());
                     },
                     (_, continueScan) -> {
                         if (isFound.getAsBoolean()) {
@@ -255,12 +262,17 @@ final class FailureCheck implements ReplacementGate.FailureChecker {
                     onScanned);
         }
 
-        private void reportDeletedReturns() {
+        /** A stored result may be from release 0.7.0, which ignored its code, or from a receipt that preceded the payout. */
+        private void reportConflicts() {
             BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
-            unconfirmedKeys.stream()
-                    .map(state::getPayoutView)
-                    .filter(FailureCheck::reliesOnReturn)
-                    .forEach(payout -> outcome.addConflicts(ReceiptConflicts.createDeletedReturn(payout)));
+            Stream.concat(
+                            unconfirmedReturns.stream().map(ReceiptConflicts::createDeletedReturn),
+                            keys.stream()
+                                    .flatMap(key ->
+                                            ReceiptConflicts.findDisputedResult(state.getPayoutView(key)).stream()))
+                    .filter(conflict ->
+                            !ReceiptConflicts.isRecorded(state.getPayoutView(conflict.getIdempotencyKey()), conflict))
+                    .forEach(outcome::addConflicts);
             if (outcome.getConflictsCount() > 0) {
                 commitLog.append(LogRecord.newBuilder().setOutcome(outcome));
             }

@@ -10,6 +10,7 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.UnexplainedReceipts;
+import dev.payoutdb.server.node.state.payout.PayoutReturns;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,10 +85,15 @@ final class ReceiptNotices {
     }
 
     /**
-     * Applies {@code returns}, to which a search has added their keys, and then tells the shard that raises the alarm for
+     * Applies those of {@code searched} to which a search has added their keys, and then tells the shard that raises the alarm for
      * returns without a key. Nothing waits for that shard: if the notice is lost, an operator accepts the alarm.
      */
-    void applyFoundReturns(List<Receipt> returns) {
+    void applyFoundReturns(List<Receipt> searched) {
+        verifier.recordUnmatchedReturns(
+                searched.stream().filter(PayoutReturns::isKeyless).toList());
+        List<Receipt> returns = searched.stream()
+                .filter(returned -> !PayoutReturns.isKeyless(returned))
+                .toList();
         verifier.verifyNotice(returns);
         List<Receipt> matched = returns.stream()
                 .filter(returned -> context.getState().findPayoutView(returned.getIdempotencyKey()) != null)

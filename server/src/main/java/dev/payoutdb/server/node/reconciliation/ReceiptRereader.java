@@ -1,5 +1,7 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.payoutdb.core.proto.KeyList;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptLogProgress;
@@ -8,10 +10,10 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.reconciliation.StoredReceipts.StoredReceipt;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.KnownReturn;
 import dev.payoutdb.server.node.state.store.ChangeIndex;
 import dev.payoutdb.server.node.state.store.CreationTimeIndex;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -139,10 +141,8 @@ final class ReceiptRereader {
         KeyList.Builder keys = KeyList.newBuilder().setMergeable(true);
         expectedReceipts.stream().map(StoredReceipt::idempotencyKey).distinct().forEach(keys::addIdempotencyKeys);
         Set<String> missingKeys = new HashSet<>(keys.getIdempotencyKeysList());
-        Set<String> unlistedReturnKeys = expectedReceipts.stream()
-                .filter(StoredReceipt::reliesOnReturn)
-                .map(StoredReceipt::idempotencyKey)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        SetMultimap<String, KnownReturn> unlistedReturns = LinkedHashMultimap.create();
+        expectedReceipts.forEach(receipt -> unlistedReturns.putAll(receipt.idempotencyKey(), receipt.returns()));
         reader.readProvider(
                 provider,
                 ReceiptRead.newBuilder().setLookup(keys).setIncludeBodies(true).build(),
@@ -150,17 +150,14 @@ final class ReceiptRereader {
                     for (Receipt receipt : receipts) {
                         String key = receipt.getIdempotencyKey();
                         missingKeys.remove(key);
-                        if (unlistedReturnKeys.contains(key)
-                                && FailureCheck.isReturnOf(receipt, state.getPayoutView(key))) {
-                            unlistedReturnKeys.remove(key);
-                        }
+                        unlistedReturns.get(key).removeIf(known -> known.matchesEntry(receipt));
                     }
                     verifier.verifyLogPage(receipts);
                 },
                 isComplete -> {
-                    running = isComplete && !unlistedReturnKeys.isEmpty();
+                    running = isComplete && !unlistedReturns.isEmpty();
                     if (running) {
-                        failureCheck.checkFailures(List.copyOf(unlistedReturnKeys), _ -> running = false);
+                        failureCheck.checkFailures(List.copyOf(unlistedReturns.keySet()), _ -> running = false);
                     }
                     if (isComplete) {
                         completeLookup(

@@ -89,7 +89,49 @@ final class ReceiptVerifier {
         returns.forEach(returned -> unexplained.appendMatchedReturn(returned, PROVIDER_SOURCE));
     }
 
-    private int verifyReceipts(List<Receipt> receipts, String source, boolean concernsLedger) {
+    /** Stores {@code returns}, whose payouts this shard lacks. Each may dishonor a return that is read later. */
+    void recordUnmatchedReturns(List<Receipt> returns) {
+        returns.forEach(returned -> unexplained.appendUnmatchedReturn(returned, PROVIDER_SOURCE));
+    }
+
+    /** Returns {@code entries}, followed by the stored entries without a key that return one of the returns among them. */
+    private List<Receipt> addEarlierDishonors(List<Receipt> entries) {
+        List<Receipt> all = new ArrayList<>(entries);
+        for (Receipt entry : entries) {
+            String returnedId = entry.getReturnedReceiptId();
+            StoredPayoutOrBuilder payout = returnedId.isEmpty() || returnedId.equals(entry.getReceiptId())
+                    ? null
+                    : state.findPayoutView(entry.getIdempotencyKey());
+            if (payout == null) {
+                continue;
+            }
+            // Two banks may use the same ID. A payout without a batch may have been paid at any.
+            List<String> bank = state.getConfiguration().listSameBank(ReceiptLookups.getProvider(state, payout));
+            unexplained.listUnmatchedReturns(entry.getReceiptId()).stream()
+                    .filter(dishonor -> payout.getBatchPosition() == 0 || bank.contains(dishonor.getKeylessProvider()))
+                    .forEach(dishonor -> all.add(dishonor.toBuilder()
+                            .setIdempotencyKey(entry.getIdempotencyKey())
+                            .build()));
+        }
+        return all;
+    }
+
+    /** It precedes the records of the returns, so that a disputed wage is never payable in between. */
+    private void addDisputedFailures(List<Receipt> entries, long forcedEpoch, BatchOutcome.Builder outcome) {
+        for (Receipt entry : entries) {
+            ReceiptConflicts.findDisputedFailure(entry).ifPresent(conflict -> {
+                StoredPayoutOrBuilder payout = state.findPayoutView(entry.getIdempotencyKey());
+                if (payout == null
+                        ? forcedEpoch != 0 && appender.getUnappliedPosition(entry.getIdempotencyKey()) != 0
+                        : !ReceiptConflicts.isRecorded(payout, conflict)) {
+                    outcome.addConflicts(conflict);
+                }
+            });
+        }
+    }
+
+    private int verifyReceipts(List<Receipt> entries, String source, boolean concernsLedger) {
+        List<Receipt> receipts = addEarlierDishonors(entries);
         BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
         long forcedEpoch =
                 state.getLedgers().findOpenForced().map(Ledger::getEpoch).orElse(0L);
@@ -156,6 +198,7 @@ final class ReceiptVerifier {
                 }
             }
         }
+        addDisputedFailures(receipts, forcedEpoch, outcome);
         if (outcome.getReceiptsCount() > 0 || outcome.getConflictsCount() > 0) {
             List<Receipt> settled = outcome.getReceiptsList().stream()
                     .filter(receipt -> !receipt.hasChangeNotice())

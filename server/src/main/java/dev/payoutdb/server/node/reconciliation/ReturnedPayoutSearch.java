@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Finds the payouts of returns that name no key. No index has receipt IDs, so it reads every payout of the shard. See
@@ -73,7 +72,10 @@ final class ReturnedPayoutSearch {
         return !returns.isEmpty() && (page.getNextCursor().isEmpty() || returns.size() >= MAX_KEYLESS_RETURNS);
     }
 
-    /** Gives {@code onFinished} each return whose receipt exactly one key has, with that key, or nothing if a lookup fails. */
+    /**
+     * Gives {@code onFinished} the returns, or nothing if a lookup fails. One whose receipt exactly one key has gets that key, and
+     * any other its {@code keyless_provider}.
+     */
     void start(Consumer<Optional<List<Receipt>>> onFinished) {
         readSlice(0, onFinished);
     }
@@ -123,7 +125,8 @@ final class ReturnedPayoutSearch {
             }
         }
         if (payout.getConflictingReceiptsList().stream()
-                .anyMatch(conflict -> returnedIds.contains(conflict.getReceiptId()))) {
+                .anyMatch(conflict -> returnedIds.contains(conflict.getReceiptId())
+                        || returnedIds.contains(conflict.getReversingReturn().getReceiptId()))) {
             unconfirmedKeys.add(key);
         }
     }
@@ -132,9 +135,17 @@ final class ReturnedPayoutSearch {
     private void recordReceipt(String receiptId, String key) {
         keysByReceiptId.put(receiptId, key);
         StoredPayoutOrBuilder payout = state.findPayoutView(key);
-        if (payout != null && payout.hasBankReturn() && payout.getReceiptId().equals(receiptId)) {
+        if (payout == null) {
+            return;
+        }
+        if (payout.hasBankReturn() && payout.getReceiptId().equals(receiptId)) {
             keysByReceiptId.put(payout.getBankReturn().getReceiptId(), key);
         }
+        payout.getConflictingReceiptsList().stream()
+                .filter(conflict ->
+                        conflict.hasReversingReturn() && conflict.getReceiptId().equals(receiptId))
+                .forEach(conflict ->
+                        keysByReceiptId.put(conflict.getReversingReturn().getReceiptId(), key));
     }
 
     /** A dishonor can be among {@link #returns} together with the return that it names, in either order. */
@@ -156,7 +167,7 @@ final class ReturnedPayoutSearch {
     private void confirmKeys(Iterator<List<String>> parts, Consumer<Optional<List<Receipt>>> onFinished) {
         if (!parts.hasNext()) {
             addKeysOfReturns();
-            onFinished.accept(Optional.of(returns.stream().flatMap(this::addKey).toList()));
+            onFinished.accept(Optional.of(returns.stream().map(this::addKey).toList()));
             return;
         }
         reader.readProvider(
@@ -176,11 +187,10 @@ final class ReturnedPayoutSearch {
                 });
     }
 
-    private Stream<Receipt> addKey(Receipt returned) {
+    private Receipt addKey(Receipt returned) {
         Set<String> keys = keysByReceiptId.get(returned.getReturnedReceiptId());
         return keys.size() == 1
-                ? keys.stream()
-                        .map(key -> returned.toBuilder().setIdempotencyKey(key).build())
-                : Stream.empty();
+                ? returned.toBuilder().setIdempotencyKey(keys.iterator().next()).build()
+                : returned.toBuilder().setKeylessProvider(provider).build();
     }
 }

@@ -10,6 +10,7 @@ import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReadAhead;
 import dev.payoutdb.server.node.state.ShardState;
+import dev.payoutdb.server.node.state.payout.KnownReturn;
 import dev.payoutdb.server.node.state.payout.PayoutRules;
 import dev.payoutdb.server.node.state.store.ChangeIndex;
 import dev.payoutdb.server.node.state.store.IndexEntry;
@@ -33,7 +34,7 @@ final class StoredReceipts {
             String idempotencyKey,
             long batchPosition,
             long updatedAtMs,
-            boolean reliesOnReturn,
+            List<KnownReturn> returns,
             OptionalLong laterChangePosition) {
         boolean isCurrent() {
             return laterChangePosition.isEmpty();
@@ -93,7 +94,7 @@ final class StoredReceipts {
                         entry.idempotencyKey(),
                         payout.getBatchPosition(),
                         payout.getUpdatedAtMs(),
-                        FailureCheck.reliesOnReturn(payout),
+                        KnownReturn.listReturns(payout),
                         isCurrent ? OptionalLong.empty() : OptionalLong.of(payout.getChangePosition())));
             }
         }

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.reconciliation;
 
+import com.google.common.collect.Lists;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -8,9 +9,13 @@ import dev.payoutdb.core.proto.UnexplainedReceipt;
 import dev.payoutdb.core.proto.UnexplainedReceipt.Kind;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.ShardState;
+import java.util.List;
 
 /** Appends the receipts that no batch explains, unless the state has them. */
 final class UnexplainedReceiptAppender {
+    /** Precedes the ID that an unmatched return names, in the key of its finding. No idempotency key has this character. */
+    private static final String RETURNED_ID_PREFIX = "\2";
+
     private final ShardState state;
     private final CommitLog commitLog;
     private boolean hasAppendedFinding;
@@ -41,6 +46,17 @@ final class UnexplainedReceiptAppender {
 
     void appendMatchedReturn(Receipt returned, String source) {
         appendFinding("", Kind.MATCHED_RETURN, returned, source);
+    }
+
+    /** Stores {@code returned}, which has no key, without an alarm. The shard of the empty key raises that. */
+    void appendUnmatchedReturn(Receipt returned, String source) {
+        appendFinding(RETURNED_ID_PREFIX + returned.getReturnedReceiptId(), Kind.MATCHED_RETURN, returned, source);
+    }
+
+    List<Receipt> listUnmatchedReturns(String returnedReceiptId) {
+        return Lists.transform(
+                state.getUnexplainedReceipts().findByKey(RETURNED_ID_PREFIX + returnedReceiptId),
+                UnexplainedReceipt::getReceipt);
     }
 
     /** Withdraws the alarm of each stored return of {@code receipt}, whose payout has applied that return. */

@@ -3,15 +3,19 @@ package dev.payoutdb.server.node.state.payout;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.lifecycle.Conflicts;
 import dev.payoutdb.core.lifecycle.PayoutLifecycle;
+import dev.payoutdb.core.payout.FailureCodes;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import java.util.Optional;
 
 /** Builds the log's record of a receipt that its payout cannot explain. */
 public final class ReceiptConflicts {
     /** The {@code invalid_result} of a return that the bank no longer shows. */
     public static final String DELETED_RESULT = "deleted";
+
+    private static final String DISPUTED_ID_SUFFIX = "/code";
 
     private ReceiptConflicts() {}
 
@@ -82,16 +86,50 @@ public final class ReceiptConflicts {
     }
 
     /** Returns the conflict of a return that the bank no longer shows. It counts as a payment, like a dishonor. */
-    public static ConflictingReceipt createDeletedReturn(StoredPayoutOrBuilder payout) {
-        String returnId = payout.getBankReturn().getReceiptId();
+    public static ConflictingReceipt createDeletedReturn(KnownReturn deleted) {
         return ConflictingReceipt.newBuilder()
-                .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
-                .setReceiptId(returnId)
+                .setIdempotencyKey(deleted.idempotencyKey())
+                .setReceiptId(deleted.receiptId())
                 .setInvalidResult(DELETED_RESULT)
                 .setExplanation(
                         "The bank no longer shows receipt_id=%s, the return of receipt_id=%s. If it has withdrawn that return, the worker has the money."
-                                .formatted(returnId, payout.getReceiptId()))
+                                .formatted(deleted.receiptId(), deleted.returnedReceiptId()))
                 .build();
+    }
+
+    /** Returns the conflict of {@code entry} if it is a readable decline or return, and its code does not prove that the worker is unpaid. */
+    public static Optional<ConflictingReceipt> findDisputedFailure(Receipt entry) {
+        return entry.getLacksAmount()
+                        || (entry.getDeclined() && entry.getInvalidReason().isEmpty())
+                ? findDisputedFailure(entry.getIdempotencyKey(), entry.getReceiptId(), entry.getCode())
+                : Optional.empty();
+    }
+
+    /** As {@link #findDisputedFailure(Receipt)}, for the result that {@code payout} has stored. */
+    public static Optional<ConflictingReceipt> findDisputedResult(StoredPayoutOrBuilder payout) {
+        return findDisputedFailure(
+                payout.getEvidence().getIdempotencyKey(),
+                payout.hasBankReturn() ? payout.getBankReturn().getReceiptId() : payout.getReceiptId(),
+                PayoutLifecycle.from(payout).bank().getFailureCode());
+    }
+
+    /** The conflict stands for the payment that the code hints at. It has its own ID, so that no reading of the entry removes it. */
+    private static Optional<ConflictingReceipt> findDisputedFailure(String key, String receiptId, String code) {
+        String meaning = switch (FailureCodes.classifyCode(code)) {
+            case FINAL -> "";
+            case DUPLICATE -> "a duplicate, whose first copy may be paid";
+            case DISHONOR -> "the dishonor of a return, which sends the money to the worker's bank again";
+            case CONTESTED_DISHONOR -> "a contested dishonor, so either bank may have the money";
+        };
+        return meaning.isEmpty()
+                ? Optional.empty()
+                : Optional.of(ConflictingReceipt.newBuilder()
+                        .setIdempotencyKey(key)
+                        .setReceiptId(receiptId + DISPUTED_ID_SUFFIX)
+                        .setExplanation(
+                                "receipt_id=%s has code=%s, which means %s. Ask the bank whether the worker has the money."
+                                        .formatted(receiptId, code, meaning))
+                        .build());
     }
 
     /** Returns the conflict of a receipt that has an {@code invalid_reason}. */
