@@ -19,6 +19,7 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -85,6 +86,9 @@ final class CredentialCommand {
                     @Nullable
                     List<String> employers)
             throws IOException {
+        if (employers != null && employers.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "--employer must name at least one employer");
+        }
         spec.commandLine()
                 .getOut()
                 .println(CredentialFile.addToAll(

@@ -55,6 +55,15 @@ class CredentialCommandTest {
     }
 
     @Test
+    void refusesAnEmptyListOfEmployers() throws IOException {
+        CredentialFile file = createRouterFile("router-east");
+
+        runCommand("add", "alice", "--role", "auditor", "--employer", ",").expectExit(2);
+
+        assertThat(file.read()).extracting(Credential::name).containsExactly("initial");
+    }
+
+    @Test
     void namesAMissingSecretsDirectory() {
         assertThat(runCommand("list").expectExit(1).errorOutput())
                 .isEqualToIgnoringNewLines(
