@@ -118,14 +118,17 @@ public final class CommitLog implements StateListener {
         return epoch.matchesToken(point) && point.getPosition() <= endPosition;
     }
 
-    /** As {@link WitnessQuorum#getWitnessTimeMs}. */
+    /** Returns a time that the clocks of two witnesses have reached, or 0 before they reply. One wrong clock cannot advance it. */
     public long getWitnessTimeMs() {
-        return quorum.getWitnessTimeMs();
+        return quorum.getClock().getWitnessTimeMs();
     }
 
-    /** Returns the time that one wrong clock cannot delay: the second latest of those of the witnesses and of this node. */
+    /**
+     * Returns the time that one wrong clock cannot delay: the second latest of those of the witnesses and of this node. While the
+     * witnesses are silent, it continues from their last time.
+     */
     public long getEstimatedTimeMs() {
-        return Math.clamp(context.getWallClockMs(), quorum.getWitnessTimeMs(), quorum.getLatestWitnessTimeMs());
+        return quorum.getClock().getEstimatedTimeMs();
     }
 
     public CommitTimes getCommitTimes() {

@@ -63,6 +63,7 @@ public final class WitnessQuorum {
     private final WitnessRegistration registration;
     private final GrantConfirmation confirmation;
     private final List<WitnessLink> links = new ArrayList<>();
+    private final WitnessClock clock;
     private final Map<WitnessLink, WitnessRefill> refills = new HashMap<>();
     private @Nullable WitnessLink bodyLink;
     private final long epochStartPosition;
@@ -98,6 +99,7 @@ public final class WitnessQuorum {
 
     public WitnessQuorum(ShardContext context, Scope scope, Leadership leadership, WitnessRetention retention) {
         this.context = context;
+        clock = new WitnessClock(context, links);
         this.scope = scope;
         bodyCheckTimer = new CoalescingTimer(scope::schedule);
         this.leadership = leadership;
@@ -262,14 +264,8 @@ public final class WitnessQuorum {
         return completedHeartbeat;
     }
 
-    /** Returns the latest time that the clocks of two witnesses have reached, or 0. One wrong clock cannot advance it. */
-    public long getWitnessTimeMs() {
-        return getQuorumValue(WitnessLink::getWallClockMs);
-    }
-
-    /** Returns the time of the fastest witness clock, or 0. */
-    public long getLatestWitnessTimeMs() {
-        return links.stream().mapToLong(WitnessLink::getWallClockMs).max().orElse(0);
+    WitnessClock getClock() {
+        return clock;
     }
 
     /** Returns the time since a heartbeat last completed. */
@@ -392,6 +388,7 @@ public final class WitnessQuorum {
                 if (link.receive(envelope.getRequestId(), reply, retention)) {
                     requireNonNull(refills.get(link)).advance(reply.getLog());
                 }
+                clock.recordReply();
                 if (reply.getResult() != WitnessAppendReply.Result.FENCED) {
                     confirmGrant(link, reply.getIncarnation());
                 }
@@ -553,6 +550,10 @@ public final class WitnessQuorum {
 
     /** Returns the highest value that two of the three witnesses have reached. */
     private long getQuorumValue(ToLongFunction<WitnessLink> property) {
+        return getQuorumValue(links, property);
+    }
+
+    static long getQuorumValue(List<WitnessLink> links, ToLongFunction<WitnessLink> property) {
         long first = property.applyAsLong(links.get(0));
         long second = property.applyAsLong(links.get(1));
         return Math.clamp(property.applyAsLong(links.get(2)), Math.min(first, second), Math.max(first, second));
