@@ -33,6 +33,9 @@ record ScriptedRouter(
     /** As {@link #OVERLOADED}, with {@code Retry-After: 1}. */
     static final String BRIEFLY_OVERLOADED = "<brief>" + OVERLOADED;
 
+    /** A resource's reply that starts with this has the status 409, and the rest as its problem. */
+    static final String CONFLICT_PREFIX = "<conflict>";
+
     /** By default, every file is admitted. */
     static final String ADMITTED_FILE = "{\"pay_file_id\": \"f\", \"state\": \"admitted\"}";
 
@@ -72,7 +75,8 @@ record ScriptedRouter(
                         .map(item -> itemHandler.apply(path, item))
                         .collect(Collectors.joining(",", "{\"results\": [", "]}"));
         boolean isOverloaded = reply.contains(OVERLOADED);
-        byte[] body = (isOverloaded ? OVERLOADED : reply).getBytes(StandardCharsets.UTF_8);
+        boolean isConflict = reply.startsWith(CONFLICT_PREFIX);
+        byte[] body = (isOverloaded ? OVERLOADED : reply.replace(CONFLICT_PREFIX, "")).getBytes(StandardCharsets.UTF_8);
         try (exchange) {
             if (reply.contains(THROTTLED)) {
                 exchange.getResponseHeaders().add("Retry-After", "2");
@@ -81,11 +85,13 @@ record ScriptedRouter(
             }
             exchange.getResponseHeaders()
                     .add("Payoutdb-Reply-To", exchange.getRequestHeaders().getFirst("Payoutdb-Request-Id"));
-            if (isOverloaded) {
+            if (isOverloaded || isConflict) {
                 exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+            }
+            if (isOverloaded) {
                 exchange.getResponseHeaders().add("Retry-After", reply.contains(BRIEFLY_OVERLOADED) ? "1" : "3600");
             }
-            exchange.sendResponseHeaders(isOverloaded ? 503 : 200, body.length);
+            exchange.sendResponseHeaders(isOverloaded ? 503 : isConflict ? 409 : 200, body.length);
             exchange.getResponseBody().write(body);
         }
     }

@@ -41,7 +41,7 @@ record FileAdmission(
                 if (refusal == null || refusal.confirmation() == null) {
                     return refusal;
                 }
-                return streamFindings(file).allMatch(this::isWaived) ? sealFile(file, refusal.confirmation()) : refusal;
+                return isWaived(file, refusal) ? sealFile(file, refusal.confirmation()) : refusal;
             } catch (PayoutdbException.NotFoundException | PayoutdbException.TokenLostException error) {
                 if (uploadCount == MAX_UPLOAD_COUNT) {
                     throw error;
@@ -105,6 +105,11 @@ record FileAdmission(
 
     private Page<Finding> readPage(Listing<Finding> listing, @Nullable String cursor) {
         return retrier.execute(() -> listing.getPage(cursor, Listing.PAYOUT_PAGE_SIZE));
+    }
+
+    /** Returns whether every finding that {@code refusal} counts was read, and an option answers it. */
+    private boolean isWaived(PayFileClient file, Refusal refusal) {
+        return streamFindings(file).takeWhile(this::isWaived).count() == refusal.findingCount();
     }
 
     /** Returns whether an option answers {@code finding}. A dry run has not closed the runs of {@code --close-run}. */

@@ -127,7 +127,12 @@ final class ControlClient {
         payFileCalls.stream().filter(call -> call.shard == shard).forEach(call -> call.scheduleAttempt(0));
     }
 
-    void sendToPrimary(int shard, AdminRequest request, long timeoutMs, Consumer<Result<AdminReply>> callback) {
+    void sendToPrimary(int shard, AdminRequest original, long timeoutMs, Consumer<Result<AdminReply>> callback) {
+        AdminRequest request = original.getPayFile().hasSeal()
+                ? original.toBuilder()
+                        .setPayFile(original.getPayFile().toBuilder().setRequestId(environment.createRandomId()))
+                        .build()
+                : original;
         new Call<AdminReply>(shard, callback) {
             @Override
             void sendAttempt() {

@@ -14,9 +14,11 @@ import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +28,21 @@ final class DeclaredFiles {
     /** A request for a seal is answered as still comparing after this, which is before its router would resend it. */
     private static final long SEAL_WAIT_MS = 1_500;
 
-    /** How long a verdict waits for a client that was between two requests. */
+    /** How long a verdict is kept for a resent request, or for a client that was between two requests. */
     private static final long VERDICT_RETENTION_MS = 10_000;
 
     private static final int MAX_CORRECTED_RUNS = 64;
 
-    /** A seal that runs, or whose verdict no request has received. */
+    /** A seal that runs, or whose verdict is recent. */
     static final class PendingSeal {
         final PayFileRequest.Seal request;
         final List<Consumer<PayFileReply>> waiters = new ArrayList<>();
+
+        /** The requests that have joined this seal. A copy of one must not begin another, which would clear the findings. */
+        final Set<Long> requestIds = new HashSet<>();
+
+        /** Whether the first copy of a request has got the verdict. A router ignores the reply to a later copy if it has one. */
+        boolean isDelivered;
 
         @Nullable
         PayFileReply verdict;
@@ -117,25 +125,27 @@ final class DeclaredFiles {
         return PayFileReply.newBuilder().setFile(book.getFile(fileNumber));
     }
 
-    void sealFile(StoredPayFile file, PayFileRequest.Seal request, Consumer<PayFileReply> reply) {
+    void sealFile(StoredPayFile file, PayFileRequest request, Consumer<PayFileReply> reply) {
         PayFileId fileId = file.getId();
+        PayFileRequest.Seal seal = request.getSeal();
         PendingSeal pending = pendingSeals.get(fileId);
-        if (pending != null && pending.verdict == null) {
+        if (pending != null
+                && (pending.verdict == null
+                        || pending.requestIds.contains(request.getRequestId())
+                        || (!pending.isDelivered && pending.request.equals(seal)))) {
             awaitVerdict(file, pending, request, reply);
             return;
         }
         pendingSeals.remove(fileId);
-        Optional<PayFileReply> answer = pending != null && pending.request.equals(request)
-                ? Optional.ofNullable(pending.verdict)
-                : findImmediateAnswer(file, request).map(PayFileReply.Builder::build);
+        Optional<PayFileReply> answer = findImmediateAnswer(file, seal).map(PayFileReply.Builder::build);
         if (answer.isPresent()) {
             book.getRows().awaitCommit(() -> reply.accept(answer.get()));
             return;
         }
-        PendingSeal started = new PendingSeal(request);
+        PendingSeal started = new PendingSeal(seal);
         pendingSeals.put(fileId, started);
         awaitVerdict(file, started, request, reply);
-        home.seals().startSeal(home, file, request, verdict -> deliverVerdict(fileId, started, verdict));
+        home.seals().startSeal(home, file, seal, verdict -> deliverVerdict(fileId, started, verdict));
     }
 
     private Optional<PayFileReply.Builder> findImmediateAnswer(StoredPayFile file, PayFileRequest.Seal request) {
@@ -167,11 +177,21 @@ final class DeclaredFiles {
 
     /** A request with other parameters gets no verdict, and begins its own seal once this one has ended. */
     private void awaitVerdict(
-            StoredPayFile file, PendingSeal pending, PayFileRequest.Seal request, Consumer<PayFileReply> reply) {
+            StoredPayFile file, PendingSeal pending, PayFileRequest request, Consumer<PayFileReply> reply) {
         PayFileReply comparing = PayFileReply.newBuilder()
                 .setFile(file.toBuilder().setState(State.COMPARING))
                 .build();
-        Consumer<PayFileReply> waiter = verdict -> reply.accept(pending.request.equals(request) ? verdict : comparing);
+        boolean isFirstCopy = request.getRequestId() == 0 || pending.requestIds.add(request.getRequestId());
+        Consumer<PayFileReply> waiter = verdict -> {
+            boolean isOwnVerdict = pending.request.equals(request.getSeal());
+            pending.isDelivered |= isOwnVerdict && isFirstCopy;
+            reply.accept(isOwnVerdict ? verdict : comparing);
+        };
+        PayFileReply verdict = pending.verdict;
+        if (verdict != null) {
+            book.getRows().awaitCommit(() -> waiter.accept(verdict));
+            return;
+        }
         pending.waiters.add(waiter);
         scope.schedule(SEAL_WAIT_MS, () -> {
             if (pending.waiters.remove(waiter)) {
@@ -182,12 +202,23 @@ final class DeclaredFiles {
 
     private void deliverVerdict(PayFileId fileId, PendingSeal pending, PayFileReply verdict) {
         pending.verdict = verdict;
-        if (pending.waiters.isEmpty()) {
-            scope.schedule(VERDICT_RETENTION_MS, () -> pendingSeals.remove(fileId, pending));
-        } else {
+        pending.waiters.forEach(waiter -> waiter.accept(verdict));
+        pending.waiters.clear();
+        if (verdict.getFile().getState() == State.ADMITTED) {
+            // The stored state answers every later request.
             pendingSeals.remove(fileId);
-            pending.waiters.forEach(waiter -> waiter.accept(verdict));
-            pending.waiters.clear();
+        } else {
+            scope.schedule(VERDICT_RETENTION_MS, () -> pendingSeals.remove(fileId, pending));
         }
+    }
+
+    /** Only a verdict has findings. An empty list of another file would pass for a comparison that found nothing. */
+    PayFileReply.Builder listFindings(StoredPayFile file, PayFileRequest.FindingListing listing) {
+        return file.getState() == State.OPEN || file.getState() == State.COMPARING
+                ? PayFileReplies.createError(
+                        Code.PRECONDITION_FAILED,
+                        "pay_file_id",
+                        "The file has no verdict, because it is not sealed or is being compared. Seal it, and list its findings after the reply.")
+                : PayFileReplies.listFindings(book, file, listing.getCursor(), listing.getLimit());
     }
 }

@@ -13,7 +13,6 @@ import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
 import dev.payoutdb.core.proto.PayFileReply.RunAdmission;
 import dev.payoutdb.core.proto.PayFileRequest;
-import dev.payoutdb.core.proto.PayFileRequest.FindingListing;
 import dev.payoutdb.core.proto.PayRunRequest;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredEmployer;
@@ -279,11 +278,9 @@ public final class PayFileService {
                     .awaitIndexed(
                             file.getDeclaration().getCorrectsList(),
                             () -> declaredFiles.sealFile(
-                                    home.book().getFile(file.getId().getNumber()), request.getSeal(), reply));
+                                    home.book().getFile(file.getId().getNumber()), request, reply));
         } else {
-            FindingListing listing = request.getListFindings();
-            replyAfterCommit.accept(
-                    PayFileReplies.listFindings(home.book(), file, listing.getCursor(), listing.getLimit()));
+            replyAfterCommit.accept(declaredFiles.listFindings(file, request.getListFindings()));
         }
     }
 
