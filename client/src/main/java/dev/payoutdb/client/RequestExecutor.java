@@ -10,7 +10,9 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -128,12 +130,31 @@ final class RequestExecutor implements AutoCloseable {
 
     /** Sends {@code items} in consecutive batches, and returns one result for each. A failure is a result, never an exception. */
     <T> List<Result> executeBulk(List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
+        return executeBulk(items, requestFactory, part -> Map.of(), tokens);
+    }
+
+    /** Is asked before a part of the items is sent without the others. */
+    interface PartCheck<T> {
+        /** Returns the problems of the items that must not be sent, by their indexes in {@code part}. */
+        Map<Integer, Problem> findRefusals(List<T> part);
+    }
+
+    <T> List<Result> executeBulk(
+            List<T> items, Function<List<T>, ApiRequest> requestFactory, PartCheck<T> check, SessionTokens tokens) {
         List<Result> results = new ArrayList<>(items.size());
         RetryPolicy.Backoff backoff = retryPolicy.startRequest();
         while (results.size() < items.size()) {
             List<T> batch = items.subList(results.size(), Math.min(items.size(), results.size() + batchSize));
-            List<Result> batchResults = executeBatch(batch, requestFactory, tokens, backoff);
-            results.addAll(batchResults);
+            RetryPolicy.Backoff batchBackoff = backoff;
+            List<Result> batchResults = sendPart(
+                            batch,
+                            check,
+                            permitted -> new Transport.Reply<>(
+                                    executeBatch(permitted, requestFactory, check, tokens, batchBackoff),
+                                    null,
+                                    Duration.ZERO))
+                    .value();
+            results.addAll(requireNonNull(batchResults));
             // While a shard is down, consecutive batches share one retry timeout. Each still gets an attempt.
             if (batchResults.stream()
                     .noneMatch(
@@ -151,9 +172,31 @@ final class RequestExecutor implements AutoCloseable {
         return results;
     }
 
+    /** Passes the items of {@code part} that {@code check} permits to {@code sender}. The reply has a result for each item. */
+    private static <T> Transport.Reply<List<Result>> sendPart(
+            List<T> part, PartCheck<T> check, Function<List<T>, Transport.Reply<List<Result>>> sender) {
+        Map<Integer, Problem> refusals = check.findRefusals(part);
+        if (refusals.isEmpty()) {
+            return sender.apply(part);
+        }
+        List<T> permitted = IntStream.range(0, part.size())
+                .filter(index -> !refusals.containsKey(index))
+                .mapToObj(part::get)
+                .toList();
+        Transport.Reply<List<Result>> reply =
+                permitted.isEmpty() ? new Transport.Reply<>(List.of(), null, Duration.ZERO) : sender.apply(permitted);
+        Iterator<Result> sentResults = requireNonNull(reply.value()).iterator();
+        List<Result> results = new ArrayList<>();
+        for (int index = 0; index < part.size(); index++) {
+            results.add(refusals.containsKey(index) ? new Result(null, refusals.get(index)) : sentResults.next());
+        }
+        return new Transport.Reply<>(results, null, reply.retryAfter());
+    }
+
     private <T> List<Result> executeBatch(
             List<T> batch,
             Function<List<T>, ApiRequest> requestFactory,
+            PartCheck<T> check,
             SessionTokens tokens,
             RetryPolicy.Backoff backoff) {
         Result[] results = new Result[batch.size()];
@@ -161,7 +204,7 @@ final class RequestExecutor implements AutoCloseable {
         while (true) {
             List<T> openItems = openIndexes.stream().map(batch::get).toList();
             ApiRequest request = requestFactory.apply(openItems);
-            Transport.Reply<List<Result>> reply = sendItems(openItems, requestFactory, tokens);
+            Transport.Reply<List<Result>> reply = sendItems(openItems, requestFactory, check, tokens);
             List<Integer> failedIndexes = new ArrayList<>();
             for (int replyIndex = 0; replyIndex < openIndexes.size(); replyIndex++) {
                 int index = openIndexes.get(replyIndex);
@@ -187,7 +230,7 @@ final class RequestExecutor implements AutoCloseable {
 
     /** Makes one attempt, in halves if the body is too large. The reply always has a result for each item. */
     private <T> Transport.Reply<List<Result>> sendItems(
-            List<T> items, Function<List<T>, ApiRequest> requestFactory, SessionTokens tokens) {
+            List<T> items, Function<List<T>, ApiRequest> requestFactory, PartCheck<T> check, SessionTokens tokens) {
         Transport.Reply<BatchResults> reply =
                 transport.send(requestFactory.apply(items).withEmployer(employer), tokens, RESULTS_TYPE);
         Problem problem = reply.problem();
@@ -205,9 +248,10 @@ final class RequestExecutor implements AutoCloseable {
                     null);
         } else if (problem.status() == 413 && items.size() > 1) {
             int middle = items.size() / 2;
-            Transport.Reply<List<Result>> first = sendItems(items.subList(0, middle), requestFactory, tokens);
-            Transport.Reply<List<Result>> second =
-                    sendItems(items.subList(middle, items.size()), requestFactory, tokens);
+            Function<List<T>, Transport.Reply<List<Result>>> sender =
+                    half -> sendItems(half, requestFactory, check, tokens);
+            Transport.Reply<List<Result>> first = sendPart(items.subList(0, middle), check, sender);
+            Transport.Reply<List<Result>> second = sendPart(items.subList(middle, items.size()), check, sender);
             List<Result> results = new ArrayList<>(requireNonNull(first.value()));
             results.addAll(requireNonNull(second.value()));
             ApiRequest.Kind kind = requestFactory.apply(items).kind();

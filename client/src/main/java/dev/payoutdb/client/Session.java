@@ -9,11 +9,9 @@ import dev.payoutdb.client.model.PayFileRequest;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.PayoutEvent;
 import dev.payoutdb.client.model.PayoutRequest;
-import dev.payoutdb.client.model.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,23 +87,6 @@ public final class Session {
      * payouts of one pay run are checked as one file. If it has findings, each gets a problem with the {@code payFileId}.
      */
     public List<Result> submitPayouts(List<PayoutRequest> requests) {
-        Map<String, Problem> problemsByRun = RunAdmission.admitRuns(this, requests, executor.getBatchSize());
-        if (problemsByRun.isEmpty()) {
-            return submitBatches(requests);
-        }
-        Iterator<Result> results = submitBatches(requests.stream()
-                        .filter(request -> !problemsByRun.containsKey(request.payRunId()))
-                        .toList())
-                .iterator();
-        List<Result> allResults = new ArrayList<>();
-        for (PayoutRequest request : requests) {
-            Problem problem = problemsByRun.get(request.payRunId());
-            allResults.add(problem == null ? results.next() : new Result(null, problem));
-        }
-        return allResults;
-    }
-
-    private List<Result> submitBatches(List<PayoutRequest> requests) {
         return executor.executeBulk(
                 requests,
                 batch -> new ApiRequest(
@@ -114,6 +95,7 @@ public final class Session {
                         Map.of("payouts", batch),
                         (reply, isAuthentic) ->
                                 ((BatchResults) reply).answersItems(batch, Session::isCommitOf, isAuthentic)),
+                new RunAdmission(this, requests, executor.getBatchSize()),
                 tokens);
     }
 

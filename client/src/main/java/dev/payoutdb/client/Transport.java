@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -91,14 +92,14 @@ final class Transport implements AutoCloseable {
         while (true) {
             List<String> prefix = SessionTokens.selectFittingPrefix(remainingTokens);
             if (prefix.size() == remainingTokens.size()) {
-                return sendAttempt(request, prefix, token -> tokens.replace(prefix, token), type);
+                return sendAttempt(request, prefix, tokens::replace, type);
             }
             List<String> mergedTokens = new ArrayList<>(remainingTokens.subList(prefix.size(), remainingTokens.size()));
             Reply<Object> reply = sendAttempt(
                     LOCAL_READ,
                     prefix,
-                    token -> {
-                        tokens.replace(prefix, token);
+                    (coveredTokens, token) -> {
+                        tokens.replace(coveredTokens, token);
                         mergedTokens.add(token);
                     },
                     ApiJson.createType(Object.class));
@@ -132,16 +133,22 @@ final class Transport implements AutoCloseable {
                                 response, (byte[]) response.body(), isAuthentic(response.headers(), requestId)));
     }
 
+    /** {@code tokenListener} gets the tokens that the reply's token covers. A reply to another request covers none of these. */
     private <T> Reply<T> sendAttempt(
-            ApiRequest request, List<String> sentTokens, Consumer<String> tokenListener, JavaType type) {
+            ApiRequest request,
+            List<String> sentTokens,
+            BiConsumer<List<String>, String> tokenListener,
+            JavaType type) {
         String requestId = createRequestId();
-        return sendAttempt(
-                request,
-                requestId,
-                sentTokens,
-                HttpResponse.BodyHandlers.ofByteArray(),
-                response -> ReplyReader.readReply(
-                        request, response, isAuthentic(response.headers(), requestId), tokenListener, type));
+        return sendAttempt(request, requestId, sentTokens, HttpResponse.BodyHandlers.ofByteArray(), response -> {
+            boolean isAuthentic = isAuthentic(response.headers(), requestId);
+            return ReplyReader.readReply(
+                    request,
+                    response,
+                    isAuthentic,
+                    token -> tokenListener.accept(isAuthentic ? sentTokens : List.of(), token),
+                    type);
+        });
     }
 
     private <B, T> Reply<T> sendAttempt(

@@ -417,6 +417,17 @@ class PayoutdbClientTest {
     }
 
     @Test
+    void keepsTheSessionsTokenAfterAReplyToAnotherRequest() {
+        replies.add(new Reply(200, PAYOUT, "old", false));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            Session session = client.openSession("new");
+            session.submitPayout(createRequest("a"));
+
+            assertThat(session.getToken()).isEqualTo("new,old");
+        }
+    }
+
+    @Test
     void mergesLongTokenBeforeReturningIt() {
         replies.add(new Reply(200, "{}", "merged"));
         try (PayoutdbClient client = new PayoutdbClient(options)) {
