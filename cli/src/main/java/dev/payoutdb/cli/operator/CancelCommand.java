@@ -30,6 +30,9 @@ public final class CancelCommand extends KeyActionCommand {
 
     @Override
     KeyResult describeSuccess(String idempotencyKey, Payout payout) {
-        return new KeyResult(idempotencyKey, "cancelled", "");
+        return new KeyResult(
+                idempotencyKey,
+                "cancelled",
+                payout.replacedBy() == null ? "" : "Its wage has the replacement %s.".formatted(payout.replacedBy()));
     }
 }

@@ -97,15 +97,36 @@ final class PayoutActions {
         // An action without effect is recorded too, unless the log has it with the same actor and reason.
         boolean isRecorded = before != null
                 && !PayoutOutcomes.mayBePaid(before)
+                && findPayableReplacement(before).isEmpty()
                 && (isChangedByCancellation(before, requester)
                         || (PayoutLifecycle.from(before).isCancelledUnsent() && !isRepetition.test(before)));
         return beginAction(action, action.getCancelIdempotencyKey(), _ -> isRecorded, payout -> {
-            AdminResult.Builder result = describeCancellation(payout);
+            AdminResult.Builder result = findPayableReplacement(payout)
+                    .filter(_ -> isRecorded || !isRepetition.test(payout))
+                    .map(PayoutActions::createReplacedRefusal)
+                    .orElseGet(() -> describeCancellation(payout));
             return result.getCode() != Code.OK || isRecorded || isRepetition.test(payout)
                     ? result
                     : AdminResults.create(
                             Code.NOT_PRIMARY, "The payout was stopped during the request. Send it again.");
         });
+    }
+
+    /** Returns the last payout of the chain that replaces the cancelled {@code payout}, unless that has ended unpaid too. */
+    private Optional<StoredPayoutOrBuilder> findPayableReplacement(StoredPayout payout) {
+        return payout.getState() != PayoutState.CANCELLED
+                        || payout.getReplacedBy().isEmpty()
+                ? Optional.empty()
+                : Optional.of(ReplacementRules.getLastOfChain(state, payout))
+                        .filter(last -> PayoutLifecycle.from(last).isOpen() || PayoutOutcomes.mayBePaid(last));
+    }
+
+    private static AdminResult.Builder createReplacedRefusal(StoredPayoutOrBuilder last) {
+        return createRefusal(
+                "The payout is cancelled, but its wage is not stopped: it has the replacement %s with state=%s. Cancel that key."
+                        .formatted(
+                                last.getEvidence().getIdempotencyKey(),
+                                last.getState().name().toLowerCase(Locale.ROOT)));
     }
 
     private boolean isChangedByCancellation(StoredPayout payout, Attribution requester) {
