@@ -80,6 +80,21 @@ class CancelPayrollFileTest {
         assertThat(cancelledKeys).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2.00,USD,****0123", "1.00,EUR,****0123", "1.00,USD,****0999"})
+    void refusesAnExportOfOtherPayoutsWithTheSameKeys(String cells) throws IOException {
+        String header = "idempotency_key,amount,currency,account_number,version,shard,resolve_as";
+        String trailer = "#count,2,,,,,";
+
+        cancelFile(List.of("k1", "k2"), header, "k1,1,USD,****0123,9,0,", "k2," + cells + ",9,0,", trailer)
+                .expectExit(5);
+        assertThat(cancelledKeys).isEmpty();
+
+        cancelFile(List.of("k1", "k2"), header, "k1,1,USD,****0123,9,0,", trailer)
+                .expectExit(0);
+        assertThat(cancelledKeys).containsExactly("k1");
+    }
+
     private CommandRun cancelFile(List<String> storedKeys, String... lines) throws IOException {
         Path path = Files.write(directory.resolve("wages.csv"), List.of(lines));
         ScriptedRouter router = new ScriptedRouter(directory, (endpoint, item) -> {
@@ -94,7 +109,8 @@ class CancelPayrollFileTest {
                 cancelledKeys.add(key);
             }
             return """
-                    {"payout": {"idempotency_key": %s, "account_id": "w1", "amount_minor": 100, "currency": "USD", "version": 9, "state": "%s"}}""".formatted(new TextNode(key), isLookup ? "pending" : "cancelled");
+                    {"payout": {"idempotency_key": %s, "account_id": "w1", "amount_minor": 100, "currency": "USD", "version": 9,
+                     "destination": {"routing_number": "011000015", "account_number": "****0123", "holder_name": "Ann"}, "state": "%s"}}""".formatted(new TextNode(key), isLookup ? "pending" : "cancelled");
         });
         return router.runCommand("cancel", "--file", path.toString(), "--reason=test", "--yes", "--retry-timeout=0");
     }

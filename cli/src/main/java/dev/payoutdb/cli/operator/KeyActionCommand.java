@@ -290,10 +290,22 @@ abstract class KeyActionCommand extends OperatorCommand {
                 applyFallbackKeys(client, rows, rowKeys, results, fallbackBackoff);
                 Iterator<KeyFile.Row> remaining = rows.iterator();
                 consumeLookups(rowKeys, results, (key, payout) -> {
-                    KeyFile.Row row = new KeyFile.Row(key, remaining.next().version());
+                    KeyFile.Row fileRow = remaining.next();
+                    KeyFile.Row row = new KeyFile.Row(key, fileRow.version(), key, fileRow.cells());
+                    checkCells(row, payout);
                     checkVersion(row, payout);
                     consumer.accept(row, payout);
                 });
+            });
+        }
+    }
+
+    private static void checkCells(KeyFile.Row row, @Nullable Payout payout) {
+        if (payout != null) {
+            row.findMismatch(payout).ifPresent(mismatch -> {
+                throw new CommandException(
+                        ExitCodes.INVALID_INPUT,
+                        "%s: %s Nothing was changed.".formatted(payout.idempotencyKey(), mismatch));
             });
         }
     }
@@ -471,19 +483,21 @@ abstract class KeyActionCommand extends OperatorCommand {
                 .getBytes(StandardCharsets.UTF_8));
     }
 
-    /** A payout may have changed while the question was open, or while its shard was unavailable. */
+    /** A payout may have changed while the question was open, or while its shard was unavailable and its cells were not compared. */
     private List<Result> actOnUnchangedRows(PayoutdbClient client, List<KeyFile.Row> rows) {
         List<String> rowKeys = rows.stream().map(KeyFile.Row::idempotencyKey).toList();
-        if (!refusesStaleRows()) {
+        if (!refusesStaleRows() && rows.stream().allMatch(row -> row.cells().equals(PayoutCells.NONE))) {
             return performAction(client, rowKeys);
         }
         List<Result> results = new ArrayList<>(PayoutLookup.lookUpPayouts(client, rowKeys));
         List<Integer> unchangedIndexes = new ArrayList<>();
         for (int index = 0; index < rows.size(); index++) {
             Payout payout = results.get(index).payout();
-            Optional<String> refusal = payout != null && rows.get(index).isStale(payout.version())
-                    ? findStaleRowRefusal(payout)
-                    : Optional.empty();
+            KeyFile.Row row = rows.get(index);
+            Optional<String> refusal = payout == null
+                    ? Optional.empty()
+                    : row.findMismatch(payout)
+                            .or(() -> findStaleRowRefusal(payout).filter(_ -> row.isStale(payout.version())));
             if (refusal.isPresent()) {
                 results.set(
                         index,
@@ -542,11 +556,13 @@ abstract class KeyActionCommand extends OperatorCommand {
         public void write(DataOutput output, KeyFile.Row row) throws IOException {
             output.writeUTF(row.idempotencyKey());
             output.writeLong(row.version());
+            row.cells().writeTo(output);
         }
 
         @Override
         public KeyFile.Row read(DataInput input) throws IOException {
-            return new KeyFile.Row(input.readUTF(), input.readLong());
+            String key = input.readUTF();
+            return new KeyFile.Row(key, input.readLong(), key, PayoutCells.readFrom(input));
         }
     }
 }

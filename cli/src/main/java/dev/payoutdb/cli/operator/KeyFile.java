@@ -3,12 +3,15 @@ package dev.payoutdb.cli.operator;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.csv.InvalidRowException;
+import dev.payoutdb.cli.csv.OptionalColumns;
 import dev.payoutdb.cli.pay.PayrollKeys;
 import dev.payoutdb.cli.support.CommandException;
+import dev.payoutdb.client.model.Payout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reads the keys of an export, or of any other CSV file with the column {@code idempotency_key}. */
@@ -16,10 +19,19 @@ final class KeyFile {
     /**
      * @param version {@link ResolutionFile#CURRENT_VERSION} unless the file is an export
      * @param fallbackKey what the cell means if no payout has {@code idempotencyKey}. For most cells the two are equal.
+     * @param cells those of an export that are not yet compared with the stored payout
      */
-    record Row(String idempotencyKey, long version, String fallbackKey) {
+    record Row(String idempotencyKey, long version, String fallbackKey, PayoutCells cells) {
         Row(String idempotencyKey, long version) {
-            this(idempotencyKey, version, idempotencyKey);
+            this(idempotencyKey, version, idempotencyKey, PayoutCells.NONE);
+        }
+
+        /** Two employers can have the same key, so an export that is read for the wrong one names other payouts. */
+        Optional<String> findMismatch(Payout payout) {
+            return cells.findMismatch(payout)
+                    .map(mismatch ->
+                            "%s If the export is of another employer, name it with --employer. If you edited that column, pass --ignore-column %s."
+                                    .formatted(mismatch.describe(), mismatch.column()));
         }
 
         boolean isStale(long storedVersion) {
@@ -37,6 +49,7 @@ final class KeyFile {
             boolean isExport = KeyColumn.hasExportColumns(input.getColumns());
             boolean isPayroll = PayrollKeys.hasPayrollColumns(input.getColumns())
                     && !input.getColumns().contains("shard");
+            List<String> comparedColumns = OptionalColumns.removeIgnored(PayoutCells.COLUMNS, options);
             boolean hasTrailer = false;
             List<Row> batch = new ArrayList<>();
             for (CsvInput.Row row = input.readRow(); row != null; row = input.readRow()) {
@@ -50,7 +63,7 @@ final class KeyFile {
                 }
                 try {
                     row.checkCellCount();
-                    batch.add(isExport ? parseExportRow(row) : parseOtherRow(row, isPayroll));
+                    batch.add(isExport ? parseExportRow(row, comparedColumns) : parseOtherRow(row, isPayroll));
                 } catch (InvalidRowException error) {
                     throw input.createError(
                             "row %d: %s Nothing was changed.".formatted(row.number(), error.getMessage()));
@@ -67,10 +80,13 @@ final class KeyFile {
         }
     }
 
-    private static Row parseExportRow(CsvInput.Row row) throws InvalidRowException {
+    private static Row parseExportRow(CsvInput.Row row, List<String> comparedColumns) throws InvalidRowException {
+        String key = KeyColumn.readKey(row);
         return new Row(
-                KeyColumn.readKey(row),
-                row.getCell("version").isEmpty() ? ResolutionFile.CURRENT_VERSION : ResolutionFile.parseVersion(row));
+                key,
+                row.getCell("version").isEmpty() ? ResolutionFile.CURRENT_VERSION : ResolutionFile.parseVersion(row),
+                key,
+                PayoutCells.readCells(row, comparedColumns));
     }
 
     /** The cell may come from a payroll file, or from an export or a report, where a leading apostrophe is not part of the key. */
@@ -78,8 +94,8 @@ final class KeyFile {
         String payrollKey = PayrollKeys.readKey(row);
         String exportKey = KeyColumn.readKey(row);
         return isPayroll
-                ? new Row(payrollKey, ResolutionFile.CURRENT_VERSION, exportKey)
-                : new Row(exportKey, ResolutionFile.CURRENT_VERSION, payrollKey);
+                ? new Row(payrollKey, ResolutionFile.CURRENT_VERSION, exportKey, PayoutCells.NONE)
+                : new Row(exportKey, ResolutionFile.CURRENT_VERSION, payrollKey, PayoutCells.NONE);
     }
 
     static CommandException createPartialExportError(CsvInput input) {

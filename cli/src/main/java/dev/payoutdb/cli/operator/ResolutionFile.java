@@ -2,7 +2,6 @@ package dev.payoutdb.cli.operator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import dev.payoutdb.cli.csv.CsvInput;
 import dev.payoutdb.cli.csv.CsvOptions;
 import dev.payoutdb.cli.csv.InvalidRowException;
@@ -24,7 +23,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -58,11 +56,6 @@ final class ResolutionFile {
     private static final int MIN_ROW_BYTES = 20;
     private static final List<String> USED_COLUMNS =
             List.of("idempotency_key", "version", "resolve_as", "bank_confirmation");
-
-    /** The columns that must agree with the stored payout. */
-    private static final List<String> COMPARED_COLUMNS = List.of("amount", "currency", "account_number");
-
-    private static final int MAX_COMPARED_LENGTH = 100;
 
     /** The columns of any file that describe the payout. */
     private static final Set<String> DESCRIPTIVE_COLUMNS =
@@ -137,7 +130,7 @@ final class ResolutionFile {
         try (CsvInput input = new CsvInput(path, csv, List.of("idempotency_key"));
                 SpillPartitions<BankAnswer> partitions =
                         new SpillPartitions<>(Files.size(path) / MIN_ROW_BYTES, BankAnswer.CODEC)) {
-            List<String> comparedColumns = OptionalColumns.removeIgnored(COMPARED_COLUMNS, csv);
+            List<String> comparedColumns = OptionalColumns.removeIgnored(PayoutCells.COLUMNS, csv);
             List<String> unusedColumns =
                     input.listUnusedColumns(Stream.concat(USED_COLUMNS.stream(), comparedColumns.stream())
                             .toList());
@@ -228,13 +221,9 @@ final class ResolutionFile {
         } catch (InvalidPayoutException error) {
             throw new InvalidRowException(requireNonNull(error.getMessage()));
         }
-        UnaryOperator<String> comparedCell = column ->
-                comparedColumns.contains(column) ? Ascii.truncate(row.getCell(column), MAX_COMPARED_LENGTH, "") : "";
         return new BankAnswer(
                 new Resolution(key, state, parseVersion(row), confirmation),
-                comparedCell.apply("amount"),
-                comparedCell.apply("currency"),
-                comparedCell.apply("account_number"),
+                PayoutCells.readCells(row, comparedColumns),
                 exportedState,
                 row.cells().hashCode());
     }
