@@ -283,6 +283,13 @@ public final class AuditCommand extends OperatorCommand {
                 terminal.printLine("Not all findings are shown. --report F lists all.");
             }
         }
+        report.foreignPayments()
+                .forEach(total -> terminal.printLine(
+                        "Not compared: %s payments of %s %s have no payout. An operator has accepted them, or declared their system."
+                                .formatted(
+                                        Text.formatCount(total.count()),
+                                        Text.formatAmount(total.amountMinor(), total.currency()),
+                                        total.currency())));
         terminal.printLine("%s: %s payouts, %s receipts"
                 .formatted(
                         report.balanced() ? "Balanced" : "NOT BALANCED",

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * The result of an audit.
  *
  * @param findings the first findings of each kind
+ * @param foreignPayments the accepted receipts and those of declared systems, which have no payout and are in no other number
  */
 record AuditReport(
         boolean balanced,
@@ -25,7 +26,10 @@ record AuditReport(
         long receiptCount,
         List<Balance> currencies,
         Map<String, Long> findingCounts,
-        List<Finding> findings) {
+        List<Finding> findings,
+        List<ForeignTotal> foreignPayments) {
+    record ForeignTotal(String currency, long count, BigInteger amountMinor) {}
+
     /** One currency. {@code differenceMinor} is what the provider paid, less its returns and less what the database calls paid. */
     record Balance(
             String currency,
@@ -91,7 +95,7 @@ record AuditReport(
             }
         }
 
-        synchronized AuditReport build() {
+        synchronized AuditReport build(List<ForeignTotal> foreignPayments) {
             List<Balance> balances = Stream.concat(
                             sums.keySet().stream().map(Group::currency), returnsByCurrency.keySet().stream())
                     .filter(currency -> !currency.isEmpty())
@@ -114,7 +118,8 @@ record AuditReport(
                     counts,
                     findings.stream()
                             .sorted(Comparator.comparing(Finding::kind).thenComparing(Finding::idempotencyKey))
-                            .toList());
+                            .toList(),
+                    foreignPayments);
         }
 
         private long countRecords(boolean isReceipt) {

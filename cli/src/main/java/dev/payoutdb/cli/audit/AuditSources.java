@@ -36,4 +36,14 @@ interface AuditSources {
     }
 
     List<AuditRecord> lookUpReceipts(List<String> keys);
+
+    /** Returns the receipts and returns that {@code payouts} have under their keys without the employer's prefix, with that prefix. */
+    default List<AuditRecord> lookUpUnprefixedReceipts(List<AuditRecord> payouts) {
+        return List.of();
+    }
+
+    /** Returns the scanned payments that an operator has attributed to another system, and that no payout has taken. */
+    default List<AuditReport.ForeignTotal> listForeignTotals() {
+        return List.of();
+    }
 }

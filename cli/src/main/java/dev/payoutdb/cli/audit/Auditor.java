@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.payoutdb.cli.support.Progress;
 import dev.payoutdb.cli.support.SpillPartitions;
 import dev.payoutdb.cli.support.Tasks;
+import dev.payoutdb.core.payout.EmployerReceipts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -83,7 +84,7 @@ final class Auditor {
             return partition;
         });
         report.addKeys(joinRecords(sources.listUnjoinedRecords(), deadlineNanos));
-        return report.build();
+        return report.build(sources.listForeignTotals());
     }
 
     private Collection<KeyRecords> joinRecords(List<AuditRecord> records, long deadlineNanos)
@@ -121,6 +122,19 @@ final class Auditor {
         }
     }
 
+    /** A payout may have the receipt of a payment that was made without its employer's prefix. */
+    private void lookUpUnprefixedReceipts(Map<String, KeyRecords> keys, List<KeyRecords> unsettledKeys) {
+        List<AuditRecord> payouts = unsettledKeys.stream()
+                .filter(records -> records.isReceiptMissing() || records.isResultMissing() || records.isReturnMissing())
+                .map(records -> requireNonNull(records.payout))
+                .filter(payout -> !payout.receiptId().isEmpty() && !EmployerReceipts.lacksPrefix(payout.key()))
+                .toList();
+        for (List<AuditRecord> batch : Lists.partition(payouts, LOOKUP_SIZE)) {
+            sources.lookUpUnprefixedReceipts(batch)
+                    .forEach(receipt -> requireNonNull(keys.get(receipt.key())).addIfAbsent(receipt));
+        }
+    }
+
     /** Reads the older side of each unsettled key again, at least once. After the deadline, only keys whose payout has just changed go on. */
     private void settleKeys(Map<String, KeyRecords> keys, long deadlineNanos) throws InterruptedException {
         List<KeyRecords> unsettledKeys = selectUnsettled(keys.values());
@@ -135,6 +149,7 @@ final class Auditor {
                                     || records.isResultMissing()
                                     || records.isReturnMissing()
                                     || records.mayBeInFlight()));
+            lookUpUnprefixedReceipts(keys, unsettledKeys);
             for (List<String> batch :
                     splitKeys(unsettledKeys, records -> records.isPayoutBehind() || records.mayBeInFlight())) {
                 for (AuditRecord payout : sources.lookUpPayouts(batch)) {

@@ -3,6 +3,7 @@ package dev.payoutdb.cli.audit;
 import dev.payoutdb.client.model.PayoutState;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.lifecycle.Conflicts;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.ReceiptDetails;
@@ -105,6 +106,21 @@ record BankEntry(
                         || receipt.getUnknownResult().equals(Conflicts.DISHONORED_RESULT),
                 receipt.getDetails().getReceivedAt(),
                 "");
+    }
+
+    /** Returns this entry with the stored IDs of {@code employer}. */
+    BankEntry addPrefix(String employer) {
+        return new BankEntry(
+                receiptId,
+                Employers.toStoredId(employer, idempotencyKey),
+                Employers.toStoredId(employer, Employers.toLocalId(accountId)),
+                amountMinor,
+                currency,
+                result,
+                invalidReason,
+                isReturn,
+                receivedAt,
+                returnedReceiptId);
     }
 
     /** Returns the time of the arrival, unless the bank gave none in RFC 3339. */

@@ -1,5 +1,7 @@
 package dev.payoutdb.cli.audit;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.payoutdb.cli.bank.BankReader;
 import dev.payoutdb.cli.support.PayoutLookup;
 import dev.payoutdb.cli.support.Tasks;
@@ -8,12 +10,15 @@ import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutScan;
 import dev.payoutdb.client.PayoutdbClient;
 import dev.payoutdb.client.model.TimeRange;
+import dev.payoutdb.core.payout.Employers;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the routers and the {@code providers}, of which each has the element of {@code keylessReturns} with its index. */
 record HttpAuditSources(
@@ -106,7 +111,7 @@ record HttpAuditSources(
     List<AuditRecord> convertReceipts(int providerIndex, List<BankEntry> receipts) {
         return receipts.stream()
                 .filter(receipt -> !keylessReturns.get(providerIndex).coverIfKeyless(receipt)
-                        && !foreignReceipts.contains(receipt))
+                        && !foreignReceipts.excludeIfForeign(receipt))
                 .map(receipt -> AuditRecord.fromReceipt(receipt, providerIndex))
                 .toList();
     }
@@ -136,11 +141,39 @@ record HttpAuditSources(
 
     @Override
     public List<AuditRecord> lookUpReceipts(List<String> keys) {
+        return lookUpEntries(keys, entry -> {
+            foreignReceipts.includeEntry(entry);
+            return Stream.of(entry);
+        });
+    }
+
+    @Override
+    public List<AuditRecord> lookUpUnprefixedReceipts(List<AuditRecord> payouts) {
+        ListMultimap<String, AuditRecord> payoutsByLocalKey =
+                Multimaps.index(payouts, payout -> Employers.toLocalId(payout.key()));
+        return lookUpEntries(
+                List.copyOf(payoutsByLocalKey.keySet()),
+                entry -> payoutsByLocalKey.get(entry.idempotencyKey()).stream()
+                        .filter(payout -> payout.receiptId().equals(entry.receiptId())
+                                || payout.receiptId().equals(entry.returnedReceiptId()))
+                        .map(payout -> {
+                            foreignReceipts.includeEntry(entry);
+                            return entry.addPrefix(Employers.parseEmployer(payout.key()));
+                        }));
+    }
+
+    private List<AuditRecord> lookUpEntries(List<String> keys, Function<BankEntry, Stream<BankEntry>> convert) {
         return IntStream.range(0, providers.size())
                 .boxed()
                 .flatMap(index -> providers.get(index).lookUpEntries(keys).stream()
                         .filter(receipt -> !keylessReturns.get(index).addIfKeyless(receipt))
+                        .flatMap(convert)
                         .map(receipt -> AuditRecord.fromReceipt(receipt, index)))
                 .toList();
+    }
+
+    @Override
+    public List<AuditReport.ForeignTotal> listForeignTotals() {
+        return foreignReceipts.listExcludedTotals();
     }
 }

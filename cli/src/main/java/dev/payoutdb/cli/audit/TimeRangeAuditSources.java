@@ -115,4 +115,14 @@ record TimeRangeAuditSources(HttpAuditSources all, TimeRange range, boolean isLo
     public List<AuditRecord> lookUpReceipts(List<String> keys) {
         return all.lookUpReceipts(keys);
     }
+
+    @Override
+    public List<AuditRecord> lookUpUnprefixedReceipts(List<AuditRecord> payouts) {
+        return all.lookUpUnprefixedReceipts(payouts);
+    }
+
+    @Override
+    public List<AuditReport.ForeignTotal> listForeignTotals() {
+        return all.listForeignTotals();
+    }
 }

@@ -66,6 +66,7 @@ final class ReceiptLogScans {
     private final ReceiptVerifier verifier;
     private final RestoreDetector restoreDetector;
     private final ReceiptNotices notices;
+    private final UnprefixedReceipts unprefixed;
     private final ShardState state;
     private final ShardMap shardMap;
     private final KnownReceipts knownReceipts;
@@ -95,7 +96,8 @@ final class ReceiptLogScans {
             ReceiptReader reader,
             ReceiptVerifier verifier,
             RestoreDetector restoreDetector,
-            ReceiptNotices notices) {
+            ReceiptNotices notices,
+            UnprefixedReceipts unprefixed) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -104,6 +106,7 @@ final class ReceiptLogScans {
         this.verifier = verifier;
         this.restoreDetector = restoreDetector;
         this.notices = notices;
+        this.unprefixed = unprefixed;
         state = context.getState();
         shardMap = context.getTopology().getShardMap();
         knownReceipts = new KnownReceipts(context);
@@ -248,6 +251,7 @@ final class ReceiptLogScans {
         private final Predicate<ReceiptPage> isObsolete;
         private final Consumer<Optional<ReceiptPage>> onFinished;
         private Map<Integer, List<Receipt>> noticesByShard = new TreeMap<>();
+        private List<Receipt> unprefixedReceipts = new ArrayList<>();
         private List<Receipt> keylessReturns = new ArrayList<>();
         private ReceiptPage lastPage = ReceiptPage.getDefaultInstance();
 
@@ -397,6 +401,7 @@ final class ReceiptLogScans {
                     ownReceipts.add(receipt);
                 }
             }
+            unprefixedReceipts.addAll(unprefixed.selectReceipts(ownReceipts));
             verifier.verifyLogPage(ownReceipts);
             log.check().recordLoggedReceipts(ownReceipts);
         }
@@ -491,15 +496,16 @@ final class ReceiptLogScans {
             Map<Integer, List<Receipt>> pageNotices = noticesByShard;
             pageNotices.values().forEach(receipts -> receipts.replaceAll(this::qualifyOrdinal));
             noticesByShard = new TreeMap<>();
-            notices.deliverReceipts(
-                    pageNotices,
-                    () -> commitPage(page, () -> {
-                        if (isObsolete.test(page)) {
-                            onFinished.accept(Optional.empty());
-                        } else {
-                            continueScan.run();
-                        }
-                    }));
+            List<Receipt> pageUnprefixed = unprefixedReceipts;
+            unprefixedReceipts = new ArrayList<>();
+            Runnable commit = () -> commitPage(page, () -> {
+                if (isObsolete.test(page)) {
+                    onFinished.accept(Optional.empty());
+                } else {
+                    continueScan.run();
+                }
+            });
+            notices.deliverReceipts(pageNotices, () -> unprefixed.forwardReceipts(pageUnprefixed, commit));
         }
 
         /** A scan repeats entries, so one without a key is new only if their count has grown, and it follows those that were read. */
@@ -568,7 +574,9 @@ final class ReceiptLogScans {
                                 return;
                             }
                             notices.applyFoundReturns(found.orElseThrow());
-                            commitPage(page, continueScan);
+                            unprefixed.forwardReceipts(
+                                    unprefixed.selectReceipts(found.orElseThrow()),
+                                    () -> commitPage(page, continueScan));
                         }));
             }
         }

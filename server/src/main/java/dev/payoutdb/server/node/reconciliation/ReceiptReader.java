@@ -185,12 +185,13 @@ final class ReceiptReader {
             Consumer<List<Receipt>> onPage,
             BiConsumer<ReceiptPage, Runnable> onPageEnd,
             Consumer<Boolean> onFinished) {
-        ReceiptRead addressedRead = read.toBuilder()
+        UnprefixedLookup lookup = new UnprefixedLookup(context.getState(), read);
+        ReceiptRead addressedRead = lookup.getBankRead().toBuilder()
                 .addAllProviders(context.getState().getConfiguration().listSameBank(provider))
                 .setBankIdentity(BankState.getIdentity(context.getState(), provider))
                 .build();
         Transfer transfer = new Transfer(this::selectGateway, filter, onPageEnd);
-        transfer.processPages(onPage, onFinished);
+        transfer.processPages(receipts -> onPage.accept(lookup.convertAnswer(receipts)), onFinished);
         transfer.acceptsFingerprints = read.getScan().getAcceptsFingerprints();
         transfer.requestPage(addressedRead, 1);
     }

@@ -75,7 +75,17 @@ final class ReceiptVerifier {
 
     /** Stops the keys of {@code receipts}, which are claimed for this shard although they name none of its accounts. */
     void verifyNotice(List<Receipt> receipts) {
+        receipts.stream()
+                .filter(Receipt::getLacksEmployerPrefix)
+                .forEach(receipt -> unexplained.appendPrefixedCopy(receipt, PROVIDER_SOURCE));
+        BatchOutcome.Builder outcome = BatchOutcome.newBuilder();
+        addDisputedFailures(
+                receipts.stream().filter(Receipt::getLacksEmployerPrefix).toList(), 0, outcome);
+        if (outcome.getConflictsCount() > 0) {
+            commitLog.append(LogRecord.newBuilder().setOutcome(outcome));
+        }
         Map<Boolean, List<Receipt>> byHasPayout = receipts.stream()
+                .filter(receipt -> !receipt.getLacksEmployerPrefix())
                 .collect(Collectors.partitioningBy(
                         receipt -> state.findPayoutView(receipt.getIdempotencyKey()) != null));
         verifyReceipts(byHasPayout.getOrDefault(true, List.of()), PROVIDER_SOURCE, false);

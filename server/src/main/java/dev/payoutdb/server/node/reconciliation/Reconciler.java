@@ -53,6 +53,7 @@ public final class Reconciler implements StateListener {
     private final LogComparison comparison;
     private final SettlementMonitor settlements;
     private final ReceiptNotices notices;
+    private final UnprefixedReceipts unprefixedReceipts;
     private final RestoreDetector restoreDetector;
     private final ReceiptLogFollower logFollower;
     private final Set<String> checkedSources = new TreeSet<>();
@@ -85,8 +86,9 @@ public final class Reconciler implements StateListener {
         failureCheck = new FailureCheck(context, commitLog, reader, verifier);
         stores = new StoreCrossCheck(context, scope, reader, verifier, digests, isGatewayPulling);
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
-        ReceiptLogScans scans =
-                new ReceiptLogScans(context, scope, commitLog, appender, reader, verifier, restoreDetector, notices);
+        unprefixedReceipts = new UnprefixedReceipts(context, commitLog, notices);
+        ReceiptLogScans scans = new ReceiptLogScans(
+                context, scope, commitLog, appender, reader, verifier, restoreDetector, notices, unprefixedReceipts);
         logFollower = new ReceiptLogFollower(
                 context,
                 scope,
@@ -104,6 +106,10 @@ public final class Reconciler implements StateListener {
         forcedRecovery = new ForcedRecovery(context, scope, commitLog, appender, scans);
         settlements = new SettlementMonitor(context, scope, commitLog, reader, verifier, scans::hasChangingEntries);
         comparison = new LogComparison(context, scope, commitLog, reader, verifier);
+    }
+
+    public UnprefixedReceipts getUnprefixedReceipts() {
+        return unprefixedReceipts;
     }
 
     /** Is called before the tail is applied, so that the round trips for a gap without bodies overlap that. */

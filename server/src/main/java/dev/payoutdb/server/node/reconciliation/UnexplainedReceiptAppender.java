@@ -1,7 +1,9 @@
 package dev.payoutdb.server.node.reconciliation;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.EmployerReceipts;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
@@ -33,6 +35,18 @@ final class UnexplainedReceiptAppender {
     void appendUnknownKey(Receipt receipt, String source) {
         Kind kind = receipt.getInvalidReason().isEmpty() ? Kind.UNKNOWN_KEY : Kind.INVALID;
         appendFinding(receipt.getIdempotencyKey(), kind, receipt, source);
+        appendReplacedKey(receipt, source);
+    }
+
+    /** Stores {@code receipt} for an employer's payout, which may come later. The finding without the prefix has raised the alarm. */
+    void appendPrefixedCopy(Receipt receipt, String source) {
+        appendFinding(receipt.getIdempotencyKey(), Kind.MATCHED_RETURN, receipt, source);
+        if (state.findPayoutView(receipt.getIdempotencyKey()) == null) {
+            appendReplacedKey(receipt, source);
+        }
+    }
+
+    private void appendReplacedKey(Receipt receipt, String source) {
         String replacedKey =
                 Protos.parse(PayoutRequest.parser(), receipt.getBody()).getReplaces();
         if (!replacedKey.isEmpty() && receipt.getReturnedReceiptId().isEmpty()) {
@@ -74,10 +88,19 @@ final class UnexplainedReceiptAppender {
 
     private void appendFinding(String idempotencyKey, Kind kind, Receipt receipt, String source) {
         PayoutRequest received = Protos.parse(PayoutRequest.parser(), receipt.getBody());
+        // The payment hash of an employer's payout with this key can be computed only from the bank numbers.
+        boolean keepsPayment = kind != Kind.NEVER_SENT
+                && !receipt.getBody().isEmpty()
+                && EmployerReceipts.lacksPrefix(receipt.getIdempotencyKey());
         UnexplainedReceipt finding = UnexplainedReceipt.newBuilder()
                 .setIdempotencyKey(idempotencyKey)
                 .setKind(kind)
-                .setReceipt(receipt.toBuilder().clearBody())
+                .setReceipt(receipt.toBuilder()
+                        .setBody(
+                                keepsPayment
+                                        ? EmployerReceipts.selectPayment(received)
+                                                .toByteString()
+                                        : ByteString.EMPTY))
                 .setAccountId(received.getAccountId())
                 .setAmountMinor(received.getAmountMinor())
                 .setCurrency(received.getCurrency())
