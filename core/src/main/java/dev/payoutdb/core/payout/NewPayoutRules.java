@@ -35,16 +35,12 @@ public final class NewPayoutRules {
     public static void validate(PayoutRequest request, long maxAmountUsd, String providerId)
             throws InvalidPayoutException {
         validate(request, maxAmountUsd);
-        Optional<NachaLimits.Violation> violation = findAdapterViolation(request, providerId);
+        Optional<NachaLimits.Violation> violation =
+                NachaLimits.appliesToProvider(providerId) ? NachaLimits.findViolation(request) : Optional.empty();
         if (violation.isPresent()) {
             throw new InvalidPayoutException(
                     violation.get().field(), violation.get().rule());
         }
-    }
-
-    /** Returns why the bank adapter of {@code providerId} cannot send {@code request}, which no client can know by itself. */
-    public static Optional<NachaLimits.Violation> findAdapterViolation(PayoutRequest request, String providerId) {
-        return NachaLimits.appliesToProvider(providerId) ? NachaLimits.findViolation(request) : Optional.empty();
     }
 
     /** Refuses an identifier that looks like a different one, or that an HTTP header would alter. */

@@ -1,5 +1,7 @@
 package dev.payoutdb.core.payout;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -31,6 +33,7 @@ public final class WageClaims {
                 .setAmountMinor(request.getAmountMinor())
                 .setCurrency(request.getCurrency())
                 .setDestinationHash(hashDestination(request.getDestination()))
+                .setExactDestinationHash(hashExactDestination(request.getDestination()))
                 .setSpellingHash(Hashing.farmHashFingerprint64()
                         .hashString(
                                 KeySpelling.normalize(Employers.toLocalId(request.getIdempotencyKey())),
@@ -38,6 +41,19 @@ public final class WageClaims {
                         .asLong())
                 .setReplaces(request.getReplaces())
                 .build();
+    }
+
+    /** As {@link #create}, with the verdict of the {@link NewPayoutRules} that a router applies to the row's submission. */
+    public static WageClaim createFileRow(PayoutSubmission payout, long maxAmountUsd, String providerId) {
+        WageClaim row = create(payout.request(), payout.split());
+        try {
+            NewPayoutRules.validate(payout.request(), maxAmountUsd, providerId);
+            return row;
+        } catch (InvalidPayoutException e) {
+            return row.toBuilder()
+                    .setCreationRefusal(requireNonNull(e.getMessage()))
+                    .build();
+        }
     }
 
     /** Of a number that has no more than four characters, it returns none. */
@@ -60,6 +76,16 @@ public final class WageClaims {
         return ByteString.copyFrom(hash, 0, DESTINATION_HASH_BYTES);
     }
 
+    /** Returns a hash, which is never 0, of every field that selects the bank account. */
+    private static long hashExactDestination(Destination destination) {
+        String fields = String.join(
+                "\0",
+                PaymentHash.normalizeBankNumber(destination.getRoutingNumber()),
+                PaymentHash.normalizeBankNumber(destination.getAccountNumber()),
+                destination.getAccountType());
+        return Hashing.sha256().hashString(fields, StandardCharsets.UTF_8).asLong() | 1;
+    }
+
     /** Returns {@code claim} with a stand-in for its destination, under which it is indexed by its account. */
     public static WageClaim locateByAccount(WageClaim claim) {
         return claim.toBuilder()
@@ -77,9 +103,17 @@ public final class WageClaims {
         return row.getAccountId().equals(admitted.getAccountId())
                 && hasEqualAmount(row, admitted)
                 && row.getSchedule().equals(admitted.getSchedule())
-                && row.getDestinationHash().equals(admitted.getDestinationHash())
+                && hasEqualDestination(row, admitted)
                 && (row.getReplaces().equals(admitted.getReplaces())
                         || (row.getReplaces().isEmpty() && admitted.getIsMatched()));
+    }
+
+    /** A rebuilt claim, and one of release 0.7.0, has no exact hash. */
+    public static boolean hasEqualDestination(WageClaim first, WageClaim second) {
+        return first.getDestinationHash().equals(second.getDestinationHash())
+                && (first.getExactDestinationHash() == second.getExactDestinationHash()
+                        || first.getExactDestinationHash() == 0
+                        || second.getExactDestinationHash() == 0);
     }
 
     public static boolean hasEqualAmount(WageClaim first, WageClaim second) {

@@ -234,7 +234,9 @@ final class BatchWrite {
                         write,
                         RouterError.createRefusal(
                                 ErrorCode.SHARD_UNAVAILABLE,
-                                "The home shard has lost records since it admitted the payout. Send the same request again.",
+                                result.getMessage().isEmpty()
+                                        ? "The home shard has lost records since it admitted the payout. Send the same request again."
+                                        : result.getMessage(),
                                 false,
                                 environment.random()));
             case TOKEN_LOST ->

@@ -48,7 +48,7 @@ public final class HoldAudit {
         rows.forEach(row -> approvedRows.add(keepPaymentFields(row)));
     }
 
-    /** Records that the home shard has admitted an amendment of the payout. */
+    /** Records that an amendment of the payout was acknowledged. */
     void recordAmendment(String idempotencyKey) {
         amendedKeys.add(idempotencyKey);
     }

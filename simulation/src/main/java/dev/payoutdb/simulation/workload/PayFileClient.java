@@ -17,6 +17,8 @@ import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.PayFileRequest.FindingListing;
 import dev.payoutdb.core.proto.StoredPayFile.State;
+import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.core.topology.Topology;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.runtime.Site;
@@ -174,11 +176,15 @@ public final class PayFileClient {
             onUploaded.run();
             return;
         }
+        Topology topology = clients.cluster.getTopology();
         PayFilePage.Builder page = PayFilePage.newBuilder().setFirstRowIndex(firstIndex);
         file.rows().stream()
                 .skip(firstIndex)
                 .limit(pageRowCount)
-                .forEach(row -> page.addRows(WageClaims.create(row.request(), row.split())));
+                .forEach(row -> page.addRows(WageClaims.createFileRow(
+                        row,
+                        topology.getSetting(Setting.MAX_AMOUNT_USD),
+                        topology.getProvider().id())));
         send(
                 PayFileRequest.newBuilder()
                         .setUpload(PayFileRequest.Upload.newBuilder().addPages(page)),

@@ -247,19 +247,14 @@ public final class PaydayWorkload {
                         .setReplaces(original.getIdempotencyKey())
                         .build()));
         cancellations.allowCancellation(original.getIdempotencyKey());
-        // A file that overtakes its original's payout amends nothing, and its payout is refused.
-        boolean followsOriginal = cluster.getMonitor().findPayout(original.getIdempotencyKey()) != null;
         sendFile(file, outcome -> {
-            if (outcome.isAdmitted()
-                    && (followsOriginal || outcome.countCommittedRows() > 0)
-                    && !losesRecords
-                    && sharesHold(original, outcome)) {
+            if (outcome.countCommittedRows() > 0 && !losesRecords && sharesHold(original, outcome)) {
                 audit.recordAmendment(original.getIdempotencyKey());
             }
         });
     }
 
-    /** An amendment that came after the release is admitted too, but it joins no hold of its original, and its payout is refused. */
+    /** A row that replaces a failed payout after the release joins no hold of its original. */
     private boolean sharesHold(PayoutRequest original, Outcome amendment) {
         PayoutModel stored = cluster.getMonitor().findPayout(original.getIdempotencyKey());
         return stored != null

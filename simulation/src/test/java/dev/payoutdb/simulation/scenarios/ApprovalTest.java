@@ -222,17 +222,21 @@ class ApprovalTest extends HoldScenario {
     }
 
     @SeededTest
-    void stopsTheOriginalOfAnAmendmentWhoseClientWasKilled(long seed) {
+    void paysTheReviewedOriginalOfAnAmendmentWhoseClientWasKilled(long seed) {
         startEmployer(seed);
         payRows(createEmployerRows(RUN, DAN, EVE));
         runClient(createClient(createAmendment(DAN, "-v2")).killAfterRows(0));
+        assertThat(reviewRun(RUN).rows())
+                .extracting(WageClaim::getAmountMinor)
+                .containsExactlyInAnyOrder(250_000L, 250_007L, 240_000L);
 
         approveRun(RUN);
 
-        assertPaymentCount(1, EVE);
-        assertPaymentCount(0, DAN);
-        payRows(createAmendment(DAN, "-v2"));
+        assertPaymentCount(1, DAN, EVE);
+        assertThat(runClient(createClient(createAmendment(DAN, "-v2"))).countCommittedRows())
+                .isZero();
         assertPaymentCount(1, DAN);
+        assertThat(bank.findReceipt(RUN + ":dan")).isNotNull();
     }
 
     @Test

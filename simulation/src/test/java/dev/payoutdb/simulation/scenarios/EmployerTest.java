@@ -47,10 +47,16 @@ class EmployerTest extends PayFileScenario {
         return runClient(new PayFileClient(clients, operator, createFile(employer, declaration, wages)));
     }
 
-    private static void assertConflicts(Outcome outcome) {
-        assertThat(outcome.results())
-                .isNotEmpty()
-                .allSatisfy(result -> assertError(result, ErrorCode.IDEMPOTENCY_CONFLICT));
+    /** The file is refused whole if its seal reads the payment claims. Its rows conflict in any case, also without a file. */
+    private void assertConflicts(String employer, PayFileDeclaration.Builder declaration, Wage... wages) {
+        Outcome outcome = payAs(employer, declaration, wages);
+        List<Result<WrittenPayout>> results = outcome.results();
+        if (!outcome.isAdmitted()) {
+            assertThat(outcome.reply().getError().getMessage()).contains("under another employer");
+            results = awaitResult(onResults -> createSession()
+                    .submitFileRows(createFile(employer, declaration, wages).rows(), false, onResults));
+        }
+        assertThat(results).isNotEmpty().allSatisfy(result -> assertError(result, ErrorCode.IDEMPOTENCY_CONFLICT));
     }
 
     @Test
@@ -89,9 +95,9 @@ class EmployerTest extends PayFileScenario {
         cluster.getShards().forEach(shard -> cluster.getPrimary(shard).crash());
         cluster.runFor(OBSERVATION_MS);
 
-        assertConflicts(payAs(FAR, declareRun("january"), ANN, BOB));
-        assertConflicts(payAs(Employers.DEFAULT, declareRun("january"), ANN, BOB));
-        assertConflicts(payAs(FAR, declareRun("other"), CYD));
+        assertConflicts(FAR, declareRun("january"), ANN, BOB);
+        assertConflicts(Employers.DEFAULT, declareRun("january"), ANN, BOB);
+        assertConflicts(FAR, declareRun("other"), CYD);
         assertPaymentCount(1, ANN, BOB, CYD);
     }
 
@@ -106,8 +112,8 @@ class EmployerTest extends PayFileScenario {
         PayFileClient client = new PayFileClient(clients, operator, createFile(FAR, declareRun("january"), wages));
         assertThat(runClient(client.killAfterRows(0)).isAdmitted()).isTrue();
 
-        assertConflicts(payAs(Employers.DEFAULT, declareRun("january"), samples));
-        assertConflicts(payAs(NEAR, declareRun("january"), samples));
+        assertConflicts(Employers.DEFAULT, declareRun("january"), samples);
+        assertConflicts(NEAR, declareRun("january"), samples);
         assertPaymentCount(0, samples);
     }
 
@@ -151,7 +157,7 @@ class EmployerTest extends PayFileScenario {
         cancelRun("january");
         pay(declareCorrection("fix", "january"), ANN.withAmount(1), BOB);
 
-        assertConflicts(payAs(FAR, declareRun("january"), ANN, BOB));
+        assertConflicts(FAR, declareRun("january"), ANN, BOB);
         assertPaymentCount(1, ANN, BOB);
     }
 
@@ -163,7 +169,7 @@ class EmployerTest extends PayFileScenario {
         recoverHomeShard();
         cluster.runFor(OBSERVATION_MS);
         payAs(Employers.DEFAULT, declareRun("january"), ANN);
-        assertConflicts(payAs(FAR, declareRun("january"), ANN));
+        assertConflicts(FAR, declareRun("january"), ANN);
         cancelRun(Employers.toStoredId(FAR, "january"));
 
         assertFindings(payAs(FAR, declareCorrection("fix", "january"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
@@ -277,8 +283,8 @@ class EmployerTest extends PayFileScenario {
                                         createFile(FAR, declareRun(""), CYD).rows(), false, onResults))
                         .getFirst(),
                 ErrorCode.INVALID_REQUEST);
-        assertConflicts(payAs(NEAR, declareRun("january"), ANN, BOB));
-        assertConflicts(payAs(Employers.DEFAULT, declareRun("january"), ANN, BOB));
+        assertConflicts(NEAR, declareRun("january"), ANN, BOB);
+        assertConflicts(Employers.DEFAULT, declareRun("january"), ANN, BOB);
         assertFindings(payAs(FAR, declareRun("retry"), ANN.withAmount(1)), Kind.REPEATED_WAGE);
         assertThat(payAs(FAR, declareRun("january"), ANN, BOB).countCommittedRows())
                 .isEqualTo(2);

@@ -51,6 +51,14 @@ abstract class HoldScenario extends PayFileScenario {
                 change.apply(row.request().toBuilder()).build(), row.payRunId(), row.submittedBy(), row.split());
     }
 
+    /** Returns {@code row} with a wrong check digit, which only the rules for new payouts refuse. */
+    static PayoutSubmission mistypeRoutingNumber(PayoutSubmission row) {
+        return changeRequest(
+                row,
+                request -> request.setDestination(
+                        request.getDestination().toBuilder().setRoutingNumber("021000012")));
+    }
+
     PayFileClient createClient(List<PayoutSubmission> rows) {
         return createClient(
                 declareRun(rows.getFirst().payRunId()).setAddRows(true).setSubmittedBy("clerk"), rows);

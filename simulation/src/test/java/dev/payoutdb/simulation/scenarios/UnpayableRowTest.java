@@ -29,7 +29,7 @@ class UnpayableRowTest extends HoldScenario {
     }
 
     private void assertKeyIsRefused(PayFile file) {
-        assertThat(sealFile(file).getError().getMessage()).contains(KEY, "cannot be held");
+        assertThat(sealFile(file).getError().getMessage()).contains(KEY, "would never pay");
     }
 
     @SeededTest

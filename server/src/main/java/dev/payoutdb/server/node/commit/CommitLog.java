@@ -57,6 +57,7 @@ public final class CommitLog implements StateListener {
     private final List<LogChunk> heldChunks = new ArrayList<>();
 
     private boolean draining;
+    private boolean isAppendingAtomically;
     private int openBytes;
     private int openChangedPayoutCount;
     private long endPosition;
@@ -210,6 +211,15 @@ public final class CommitLog implements StateListener {
         return append(record);
     }
 
+    /** Puts the few records that {@code appendRecords} appends into one chunk, so that all or none commit. Returns the last position. */
+    public long appendAtomically(Runnable appendRecords) {
+        closeChunk();
+        isAppendingAtomically = true;
+        appendRecords.run();
+        isAppendingAtomically = false;
+        return endPosition;
+    }
+
     /**
      * During a drain, no further body is committed, nor any record after one. The switchover's target could copy it without
      * the body, and would then have a ledger entry.
@@ -315,7 +325,7 @@ public final class CommitLog implements StateListener {
 
     private void closeChunk() {
         int recordCount = openRecords.getRecordsCount();
-        if (recordCount == 0) {
+        if (recordCount == 0 || isAppendingAtomically) {
             return;
         }
         LogChunk chunk = LogChunk.newBuilder()

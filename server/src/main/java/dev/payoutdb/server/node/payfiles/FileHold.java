@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.payfiles;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.payout.PaySchedules;
@@ -15,9 +16,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +41,11 @@ final class FileHold {
     private final String payRunId;
     private final int leadDayCount;
     private final Map<String, Long> amountsByCurrency = new TreeMap<>();
-    private final List<WageClaim> amendedRows = new ArrayList<>(0);
-    private final List<WageClaim> amendments = new ArrayList<>(0);
+    private final List<Amendments.Amendment> amendments = new ArrayList<>(0);
+
     private PaySchedule schedule = PaySchedule.getDefaultInstance();
     private ReleaseTimes.ReleaseTime time = ReleaseTimes.ReleaseTime.NONE;
     private @Nullable Refusal scheduleRefusal;
-    private @Nullable Refusal rowRefusal;
-    private @Nullable Refusal foreignAmendmentRefusal;
     private long newRowCount;
     private boolean hasUsedKey;
     /** Whether each of some admitted files is within the duplicate window. */
@@ -148,53 +149,15 @@ final class FileHold {
                                         row.getIdempotencyKey(),
                                         PaySchedules.describeSchedule(row.getSchedule())));
             }
-            if (!check.isKnown()) {
+            if (!check.isKnown() && !check.isRepeatedKey()) {
                 newRowCount++;
                 amountsByCurrency.merge(row.getCurrency(), row.getAmountMinor(), LongMath::saturatedAdd);
                 check.getAmendedRow()
-                        .filter(_ -> amendedRows.size() <= MAX_AMENDED_ROWS)
-                        .ifPresent(amended -> {
-                            amendedRows.add(amended);
-                            amendments.add(row);
-                        });
-                if (rowRefusal == null) {
-                    rowRefusal = createRowRefusal(check);
-                }
+                        .filter(_ -> amendments.size() <= MAX_AMENDED_ROWS)
+                        .ifPresent(original -> amendments.add(new Amendments.Amendment(row, original)));
                 hasUsedKey |= check.hasUsedKey();
-                if (foreignAmendmentRefusal == null) {
-                    foreignAmendmentRefusal = check.findForeignHeldRunId()
-                            .map(
-                                    "That row is held in the pay run %s, and only a row of that run can amend it."
-                                            ::formatted)
-                            .map(cause -> createAmendmentRefusal(row, cause))
-                            .orElse(null);
-                }
             }
         }
-    }
-
-    private static @Nullable Refusal createRowRefusal(RowCheck check) {
-        WageClaim row = check.getRow();
-        if (check.isRejected()) {
-            return createAmendmentRefusal(
-                    row,
-                    "That payout must be stored and either held in this run or cancelled, and the row needs an unused key.");
-        }
-        return !check.hasChangedKey()
-                ? null
-                : new Refusal(
-                        PayFileReply.Error.Code.PRECONDITION_FAILED,
-                        "idempotency_key",
-                        "An earlier row has the key %s with other values, so this file cannot be held. To change a held row, add one with a new key, and with the old key in replaces."
-                                .formatted(row.getIdempotencyKey()));
-    }
-
-    static Refusal createAmendmentRefusal(WageClaim row, String cause) {
-        return new Refusal(
-                PayFileReply.Error.Code.PRECONDITION_FAILED,
-                "replaces",
-                "The row with the key %s cannot replace %s. %s"
-                        .formatted(row.getIdempotencyKey(), row.getReplaces(), cause));
     }
 
     /** Returns why the file cannot be admitted now. A file without a new row changes nothing. */
@@ -230,14 +193,20 @@ final class FileHold {
                 && !time.effectiveDate().equals(hold.getEffectiveDate());
     }
 
+    /** The hold may have changed since the rows were compared. */
     private Optional<Refusal> findAmendmentRefusal(StoredRunHold hold) {
-        Optional<String> message = amendedRows.stream()
-                .filter(amended ->
-                        !hold.getOpenIdsList().contains(amended.getHold().getId()))
-                .findFirst()
-                .map(amended -> "The pay run was released meanwhile, so the payout %s can no longer be amended."
-                        .formatted(amended.getIdempotencyKey()));
-        if (hold.getAmendedKeysCount() + amendedRows.size() > MAX_AMENDED_ROWS) {
+        Optional<String> message = Optional.empty();
+        Set<String> originalKeys = new HashSet<>();
+        for (Amendments.Amendment amendment : amendments) {
+            String key = amendment.original().getIdempotencyKey();
+            if (!hold.getOpenIdsList().contains(amendment.original().getHold().getId())) {
+                message = Optional.of("The pay run was released meanwhile, so the payout %s can no longer be amended."
+                        .formatted(key));
+            } else if (!originalKeys.add(key)) {
+                return Optional.of(UnpayableRows.createSecondReplacementRefusal(amendment.row()));
+            }
+        }
+        if (hold.getAmendedKeysCount() + hold.getPendingAmendmentsCount() + amendments.size() > MAX_AMENDED_ROWS) {
             message = Optional.of(
                     "At most %d rows of a pay run can be amended. Cancel the run, and pay it under a new ID as its correction."
                             .formatted(MAX_AMENDED_ROWS));
@@ -302,16 +271,22 @@ final class FileHold {
         return mustWait(hold) || needsApproval(hold, home.book().getEmployer().getSettings());
     }
 
-    /** An approver and the totals of a hold rely on its rows, so it takes no file with a row that cannot become a payout. */
+    /** Returns whether the file is refused whole if a row cannot become a payout. A request that is not held has a result for each row instead. */
     boolean requiresPayableRows() {
-        return !file.getDeclaration().getSalvaged() && needsHold();
+        boolean isDeclaredPayable = file.getOrigin() == StoredPayFile.Origin.DECLARED
+                && newRowCount > 0
+                && !home.book().getRun(payRunId).hasCancelledBy();
+        return !file.getDeclaration().getSalvaged() && (isDeclaredPayable || needsHold());
     }
 
-    /** An amendment from outside the held run refuses any file, because its admission would seem to stop the held row. */
-    Optional<Refusal> findRowRefusal() {
-        return Optional.ofNullable(foreignAmendmentRefusal)
-                .filter(_ -> !file.getDeclaration().getSalvaged())
-                .or(() -> Optional.ofNullable(rowRefusal).filter(_ -> requiresPayableRows()));
+    /** Returns why an amendment is void, because a concurrent file has amended its original. */
+    Optional<Refusal> findRivalAmendment() {
+        StoredRunHold hold = getHold();
+        return amendments.stream()
+                .map(Amendments.Amendment::row)
+                .filter(row -> Amendments.isAmended(hold, row.getReplaces()))
+                .findFirst()
+                .map(UnpayableRows::createSecondReplacementRefusal);
     }
 
     /** Returns whether the file would be held, and only other shards can tell that no payout outside its run has a row's key. */
@@ -320,29 +295,16 @@ final class FileHold {
                         || file.getId().getEmployer().isEmpty()
                         || home.book().getEmployer().getHasPayoutsWithoutRun()
                         || home.homes().wageImport.hasLostFiles())
-                && requiresPayableRows();
-    }
-
-    /** @param cause completes a sentence about the first of {@code rows} */
-    static Refusal createUsedKeyRefusal(List<WageClaim> rows, String cause) {
-        return new Refusal(
-                PayFileReply.Error.Code.PRECONDITION_FAILED,
-                "idempotency_key",
-                "This file cannot be held, because its run would never pay the row with the key %s, which %s. Remove that row, or give it a new key if its wage is unpaid.%s"
-                        .formatted(
-                                rows.getFirst().getIdempotencyKey(),
-                                cause,
-                                rows.size() == 1
-                                        ? ""
-                                        : " The same applies to at least %d further rows.".formatted(rows.size() - 1)));
+                && requiresPayableRows()
+                && needsHold();
     }
 
     /** Returns the new rows that amend a held one. */
     List<WageClaim> getAmendments() {
-        return amendments;
+        return Lists.transform(amendments, Amendments.Amendment::row);
     }
 
-    /** Holds the {@code admitted} file if it is not due yet, needs an approval, or joins held files. */
+    /** Holds the {@code admitted} file if it is not due yet, needs an approval, joins held files, or may follow a lost threshold. */
     void holdIfNeeded(StoredPayFile.Builder admitted) {
         if (newRowCount == 0 || payRunId.isEmpty()) {
             return;
@@ -353,7 +315,7 @@ final class FileHold {
         if (!needsApproval && settings.hasApprovalThresholds()) {
             new ThresholdTotals(home).addAmounts(amountsByCurrency);
         }
-        if (needsApproval || mustWait(hold)) {
+        if (needsApproval || mustWait(hold) || mayRepeatLostActions()) {
             holds.holdFile(
                     home.book(),
                     admitted,
@@ -362,10 +324,11 @@ final class FileHold {
                             schedule,
                             time,
                             needsApproval,
+                            !needsApproval && !mustWait(hold),
                             List.of(file.getDeclaration().getSubmittedBy()),
                             newRowCount,
                             amountsByCurrency,
-                            amendedRows));
+                            amendments));
         }
     }
 }

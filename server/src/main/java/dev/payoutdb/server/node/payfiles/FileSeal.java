@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * concurrent seals with a common wage, at least one sees the other. The younger then waits for the older, and begins a new
  * attempt. So the oldest seal is never delayed, and seals without a common wage or run do not wait.
  *
- * <p>Between its verdict and its admission, a file claims its amendments, and gets its {@link PaymentClaims} if it needs them.
+ * <p>A dry run and a seal apply the same checks, none of which changes another shard. Only a seal that has passed them all claims its
+ * amendments' keys and its {@link PaymentClaims}.
  *
  * <p>A failover ends the attempt, whose claims then count for nothing. The client's next request begins another.
  */
@@ -43,6 +44,9 @@ final class FileSeal {
     private final PayFileRequest.Seal request;
     private final Consumer<PayFileReply> onCommitted;
     private final List<FileSeal> waitingSeals = new ArrayList<>();
+
+    /** An attempt has passed every check, so the next may claim the payments of the rows that the file corrects. */
+    private boolean mayClaimOriginals;
 
     /** Null while this seal waits, and after its end. */
     private @Nullable Attempt attempt;
@@ -100,7 +104,9 @@ final class FileSeal {
         private StoredPayFile file = StoredPayFile.getDefaultInstance();
         private StoredRunFiles run = StoredRunFiles.getDefaultInstance();
         private boolean hasAccountClaims;
+        private boolean hasUnclaimedOriginals;
         private final FileHold hold = new FileHold(home, book.getFile(fileNumber));
+        private final UnpayableRows unpayableRows = new UnpayableRows(home, book.getFile(fileNumber), hold);
 
         @Override
         public StoredPayFile getFile() {
@@ -193,38 +199,12 @@ final class FileSeal {
                 questions.addAll(check.createChainQuestions());
                 book.getRows().allowCommit();
             }
-            askShards(questions, () -> refuseUnsendableRows(rows, () -> comparePage(checks)));
-        }
-
-        /** Refuses the file if the bank's adapter cannot send a row, unless that row replays a payout. */
-        private void refuseUnsendableRows(List<WageClaim> rows, Runnable onNone) {
-            Set<WageClaim> newRows = new HashSet<>();
-            List<Question> questions = rows.stream()
-                    .filter(row -> !row.getAdapterRefusal().isEmpty())
-                    .map(row -> new Question(
-                            Lookup.newBuilder()
-                                    .setSubject(Subject.PAYOUT)
-                                    .setIdempotencyKey(row.getIdempotencyKey())
-                                    .setAccountId(row.getAccountId())
-                                    .build(),
-                            result -> {
-                                if (!result.getFound()) {
-                                    newRows.add(row);
-                                }
-                            }))
-                    .toList();
-            askShards(
-                    questions,
-                    () -> rows.stream()
-                            .filter(row -> !newRows.isEmpty() && newRows.contains(row))
-                            .findFirst()
-                            .ifPresentOrElse(
-                                    row -> fail(
-                                            Code.PRECONDITION_FAILED,
-                                            "payouts",
-                                            "The bank cannot take the row with the key %s: %s. Correct or remove it. No row of this file was admitted."
-                                                    .formatted(row.getIdempotencyKey(), row.getAdapterRefusal())),
-                                    onNone));
+            questions.addAll(unpayableRows.createReplayQuestions(rows));
+            askShards(questions, () -> {
+                if (!failIfRefused(unpayableRows.findCreationRefusal())) {
+                    comparePage(checks);
+                }
+            });
         }
 
         private void comparePage(List<RowCheck> checks) {
@@ -235,6 +215,7 @@ final class FileSeal {
                 }
                 check.compareAndClaim();
                 book.getRows().allowCommit();
+                questions.addAll(unpayableRows.createKeyQuestions(check));
                 if (!check.getCollisions().isEmpty()) {
                     check.streamKeyLookups()
                             .forEach(lookup -> questions.add(
@@ -246,6 +227,7 @@ final class FileSeal {
                     () -> claimOriginals(checks, () -> {
                         tally.addPage(fileNumber, checks);
                         hold.addPage(checks);
+                        unpayableRows.addPage(checks);
                         if (tally.getRowCount() < file.getRowCount()) {
                             queueNextPage();
                         } else {
@@ -263,14 +245,16 @@ final class FileSeal {
                 next.run();
                 return;
             }
-            home.shards()
-                    .claimStoppedPayments(
-                            originals,
-                            foreignPayments -> queueStep(originals.size(), () -> {
-                                checks.forEach(check -> check.receiveForeignPayments(foreignPayments));
-                                next.run();
-                            }),
-                            this::reportUnavailable);
+            Consumer<Set<WageClaim>> onAnswered = foreignPayments -> queueStep(originals.size(), () -> {
+                checks.forEach(check -> check.receiveForeignPayments(foreignPayments));
+                next.run();
+            });
+            if (mayClaimOriginals) {
+                home.shards().claimStoppedPayments(originals, onAnswered, this::reportUnavailable);
+            } else {
+                hasUnclaimedOriginals = true;
+                home.shards().checkPayments(originals, onAnswered, this::reportUnavailable);
+            }
         }
 
         private void askShards(List<Question> questions, Runnable next) {
@@ -329,15 +313,31 @@ final class FileSeal {
             } else if (isBlocked()) {
                 result.setState(State.REFUSED);
             } else {
-                if (!failIfRefused(hold.findRowRefusal())) {
-                    checkHeldKeys(() -> claimAndAdmit(result));
+                if (!failIfRefused(findRowRefusal())) {
+                    checkHeldKeys(() -> checkPayments(() -> claimAndAdmit(result)));
                 }
                 return;
             }
             finish(PayFileReply.newBuilder().setFile(book.putFile(result)));
         }
 
-        /** It precedes the claims, so a file that it refuses keeps none. */
+        private Optional<FileHold.Refusal> findRowRefusal() {
+            return unpayableRows.findRefusal().or(hold::findRivalAmendment);
+        }
+
+        private void checkPayments(Runnable onUnclaimed) {
+            if (hold.requiresPayableRows() && (needsPaymentClaims() || hold.needsHold())) {
+                visitBatches(
+                        0,
+                        new ArrayList<>(),
+                        (rows, next) -> home.shards()
+                                .checkPayments(rows, refuseForeignPayments(rows, next), this::reportUnavailable),
+                        onUnclaimed);
+            } else {
+                onUnclaimed.run();
+            }
+        }
+
         private void checkHeldKeys(Runnable onUnused) {
             if (hold.needsKeyLookups()) {
                 visitBatches(0, new ArrayList<>(), this::lookUpKeys, onUnused);
@@ -374,7 +374,7 @@ final class FileSeal {
             if (usedRows.isEmpty() || !hold.requiresPayableRows()) {
                 onNone.run();
             } else {
-                failIfRefused(Optional.of(FileHold.createUsedKeyRefusal(
+                failIfRefused(Optional.of(UnpayableRows.createUsedKeyRefusal(
                         rows.stream().filter(usedRows::contains).toList(), cause)));
             }
         }
@@ -382,12 +382,15 @@ final class FileSeal {
         private void claimAndAdmit(StoredPayFile.Builder result) {
             Runnable admit = () -> {
                 // The run may have been released, or held, while other shards were asked.
-                if (!failIfRefused(hold.findRefusal().or(hold::findRowRefusal))) {
+                if (!failIfRefused(hold.findRefusal().or(this::findRowRefusal))) {
                     admitFile(result);
                 }
             };
             if (isDryRun()) {
                 finish(PayFileReply.newBuilder().setFile(book.putFile(result.setState(State.PASSED))));
+            } else if (hasUnclaimedOriginals) {
+                mayClaimOriginals = true;
+                restart();
             } else if (needsPaymentClaims()) {
                 claimAmendments(() -> visitBatches(0, new ArrayList<>(), this::claimPayments, admit));
             } else {
@@ -403,7 +406,7 @@ final class FileSeal {
                             || !hold.getAmendments().isEmpty();
         }
 
-        /** The release cancels what an amendment replaces. So nothing may take the amendment's key or payment after the admission. */
+        /** An amendment is reviewed in place of its original, so nothing may take its key or payment after the admission. */
         private void claimAmendments(Runnable onClaimed) {
             List<WageClaim> amendments = hold.getAmendments();
             if (amendments.isEmpty()) {
@@ -427,22 +430,19 @@ final class FileSeal {
                 if (!failIfRefused(hold.getAmendments().stream()
                         .filter(conflicts::contains)
                         .findFirst()
-                        .map(row -> FileHold.createAmendmentRefusal(row, cause)))) {
+                        .map(row -> UnpayableRows.createReplacementRefusal(row, cause)))) {
                     onNone.run();
                 }
             });
         }
 
-        /** Unless the file would be held, a row that another employer has is refused only when it is submitted. */
         private void claimPayments(List<WageClaim> rows, Runnable onClaimed) {
-            home.shards()
-                    .claimPayments(
-                            rows,
-                            conflicts -> queueStep(
-                                    1,
-                                    () -> refuseUsedRows(
-                                            rows, conflicts, "was sent under another employer", onClaimed)),
-                            this::reportUnavailable);
+            home.shards().claimPayments(rows, refuseForeignPayments(rows, onClaimed), this::reportUnavailable);
+        }
+
+        private Consumer<Set<WageClaim>> refuseForeignPayments(List<WageClaim> rows, Runnable onNone) {
+            return conflicts ->
+                    queueStep(1, () -> refuseUsedRows(rows, conflicts, "was sent under another employer", onNone));
         }
 
         /** Passes {@code batch} and the rows from {@code firstIndex} to {@code visitor}, which must call its second argument in a step. */

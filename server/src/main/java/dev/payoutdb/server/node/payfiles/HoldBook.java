@@ -23,6 +23,7 @@ final class HoldBook {
     private static final int PREFIX_BYTES = 2;
     private static final char WAITING_LIST = 'p';
     private static final char UNAPPROVED_LIST = 'u';
+    private static final char PROVISIONAL_LIST = 'w';
     private static final ByteString PRESENT = ByteString.copyFrom(new byte[] {1});
 
     static final ByteString DUE_START = createKey('d', "");
@@ -113,6 +114,9 @@ final class HoldBook {
         if (isUnapproved(before) || isUnapproved(hold)) {
             putListed(UNAPPROVED_LIST, payRunId, isUnapproved(hold));
         }
+        if (isProvisional(before) != isProvisional(hold)) {
+            putListed(PROVISIONAL_LIST, payRunId, isProvisional(hold));
+        }
         if (isWaiting(before) && before.getReleaseAtMs() != 0) {
             rows.putRow(getDueKey(before.getReleaseAtMs(), payRunId), ByteString.EMPTY);
             if (before.getNeedsApproval()) {
@@ -173,6 +177,15 @@ final class HoldBook {
      */
     List<String> listWaitingRuns(String employer, String afterPayRunId, int limit, boolean onlyUnapproved) {
         char list = onlyUnapproved && isUnapprovedListComplete() ? UNAPPROVED_LIST : WAITING_LIST;
+        return listRuns(list, employer, afterPayRunId, limit);
+    }
+
+    /** As {@link #listWaitingRuns}, for the runs that await the resume. */
+    List<String> listProvisionalRuns(String employer, String afterPayRunId, int limit) {
+        return listRuns(PROVISIONAL_LIST, employer, afterPayRunId, limit);
+    }
+
+    private List<String> listRuns(char list, String employer, String afterPayRunId, int limit) {
         int prefixBytes = getListKey(list, employer, "").size();
         return rows
                 .scanAppliedRows(
@@ -193,6 +206,10 @@ final class HoldBook {
 
     static boolean isWaiting(StoredRunHold hold) {
         return hold.getOpenIdsCount() > 0 && !hold.hasCancelledBy();
+    }
+
+    static boolean isProvisional(StoredRunHold hold) {
+        return isWaiting(hold) && hold.getAwaitsResume();
     }
 
     static boolean awaitsApproval(StoredRunHold hold) {
@@ -233,7 +250,8 @@ final class HoldBook {
 
     static RunHoldView createView(String payRunId, StoredRunHold hold) {
         RunHoldView.Builder view = RunHoldView.newBuilder().setPayRunId(payRunId);
-        StoredRunHold.Builder shown = hold.toBuilder().clearAmendedKeys().clearReleases();
+        StoredRunHold.Builder shown =
+                hold.toBuilder().clearAmendedKeys().clearPendingAmendments().clearReleases();
         if (hold.getOpenIdsCount() == 0) {
             view.setState(RunHoldView.State.RELEASED);
             shown.addReleases(hold.getReleasesList().getLast());

@@ -22,6 +22,7 @@ final class HoldServer {
     private final CommitLog commitLog;
     private final HomeRows rows;
     private final HoldBook book;
+    private final Amendments amendments;
     private final Consumer<HoldQuery.Question> onUnknownHold;
     private final HoldHints approved = new HoldHints();
     private final HoldHints others = new HoldHints();
@@ -32,11 +33,13 @@ final class HoldServer {
             CommitLog commitLog,
             HomeRows rows,
             HoldBook book,
+            Amendments amendments,
             Consumer<HoldQuery.Question> onUnknownHold) {
         this.context = context;
         this.commitLog = commitLog;
         this.rows = rows;
         this.book = book;
+        this.amendments = amendments;
         this.onUnknownHold = onUnknownHold;
     }
 
@@ -76,6 +79,10 @@ final class HoldServer {
         for (int index = 0; index < query.getQuestionsCount(); index++) {
             HoldQuery.Question question = query.getQuestions(index);
             StoredRunHold hold = book.getAppliedHold(question.getPayRunId());
+            // A shard asks whenever a payout joins the hold.
+            if (hold.getPendingAmendmentsCount() > 0) {
+                amendments.confirmAmendments(question.getPayRunId(), () -> {});
+            }
             HoldReply.Verdict.Builder verdict = HoldReply.Verdict.newBuilder().setQuestionIndex(index);
             if (byteCount >= MAX_REPLY_BYTES) {
                 reply.addOtherIds(question.getHoldId());

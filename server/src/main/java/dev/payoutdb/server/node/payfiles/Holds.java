@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.payfiles;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.ReleaseTimes;
@@ -17,7 +18,6 @@ import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.StoredRunHold;
-import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
@@ -44,15 +44,20 @@ final class Holds {
     /** Each admission waits for the release of these runs. */
     private static final int DUE_RUNS_PER_SCAN = 500;
 
-    /** What an admitted file adds to its run's hold. */
+    /**
+     * What an admitted file adds to its run's hold.
+     *
+     * @param awaitsResume it opens a hold only because its employer's threshold may be lost
+     */
     record HeldFile(
             PaySchedule schedule,
             ReleaseTimes.ReleaseTime time,
             boolean needsApproval,
+            boolean awaitsResume,
             List<String> submitters,
             long rowCount,
             Map<String, Long> amountsByCurrency,
-            List<WageClaim> amendedRows) {}
+            List<Amendments.Amendment> amendments) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -61,6 +66,8 @@ final class Holds {
     private final HoldBook book;
     private final HoldServer server;
     private final ReleaseCheck releaseCheck;
+    private final Amendments amendments;
+    private final ProvisionalHolds provisionalHolds;
     private final BooleanSupplier mayDecide;
     private final WageImport wageImport;
     private final SequencedSet<HoldQuery.Question> unknownHolds = new LinkedHashSet<>();
@@ -83,12 +90,15 @@ final class Holds {
         this.mayDecide = mayDecide;
         wageImport = homes.wageImport;
         book = new HoldBook(rows, context.getState(), wageImport::getRequiredEpoch);
-        server = new HoldServer(context, commitLog, rows, book, this::importHold);
+        amendments = new Amendments(homes, scope, book);
+        provisionalHolds = new ProvisionalHolds(homes, scope, book, mayDecide);
+        server = new HoldServer(context, commitLog, rows, book, amendments, this::importHold);
         releaseCheck = new ReleaseCheck(homes, scope, commitLog);
     }
 
     void start() {
         releaseCheck.start();
+        provisionalHolds.start();
         scope.schedule(CHECK_INTERVAL_MS, this::releaseDueRuns);
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
     }
@@ -99,6 +109,14 @@ final class Holds {
 
     HoldServer getServer() {
         return server;
+    }
+
+    Amendments getAmendments() {
+        return amendments;
+    }
+
+    ProvisionalHolds getProvisionalHolds() {
+        return provisionalHolds;
     }
 
     CommitLog getCommitLog() {
@@ -169,8 +187,13 @@ final class Holds {
             hold.setCancelledBy(run.getCancelledBy());
             rows.awaitCommit(() -> server.announceHolds(List.of(id), false));
         }
+        hold.setAwaitsResume((hold.getAwaitsResume() || added.awaitsResume()) && !added.needsApproval());
+        if (added.awaitsResume()) {
+            rows.awaitCommit(provisionalHolds::recordNewHold);
+        }
         file.setHold(PayoutHold.newBuilder()
                         .setId(id)
+                        .setAwaitsResume(hold.getAwaitsResume())
                         .setReleaseAtMs(hold.getReleaseAtMs())
                         .setMovedPayDate(added.time().getMovedDate(added.schedule())))
                 .setPreviousHeldFileNumber(hold.getLastFileNumber());
@@ -192,15 +215,10 @@ final class Holds {
                 .forEach(hold::addSubmitters);
         hold.setRowCount(hold.getRowCount() + added.rowCount());
         added.amountsByCurrency().forEach((currency, amount) -> addAmount(hold, currency, amount));
-        for (WageClaim amended : added.amendedRows()) {
-            if (!hold.getAmendedKeysList().contains(amended.getIdempotencyKey())) {
-                hold.addAmendedKeys(amended.getIdempotencyKey()).setRowCount(hold.getRowCount() - 1);
-                addAmount(hold, amended.getCurrency(), -amended.getAmountMinor());
-            }
-        }
+        added.amendments().forEach(amendment -> hold.addPendingAmendments(amendment.toPending()));
     }
 
-    private static void addAmount(StoredRunHold.Builder hold, String currency, long amount) {
+    static void addAmount(StoredRunHold.Builder hold, String currency, long amount) {
         hold.putAmountsByCurrency(
                 currency, LongMath.saturatedAdd(hold.getAmountsByCurrencyOrDefault(currency, 0), amount));
     }
@@ -213,7 +231,8 @@ final class Holds {
         return ++lastHoldId;
     }
 
-    private StoredRunHold putHold(String payRunId, StoredRunHold before, StoredRunHold.Builder changed) {
+    @CanIgnoreReturnValue
+    StoredRunHold putHold(String payRunId, StoredRunHold before, StoredRunHold.Builder changed) {
         StoredRunHold hold = book.putHold(payRunId, before, changed);
         if (HoldBook.isWaiting(hold) && hold.getReleaseAtMs() != 0) {
             // Only an applied key can be scanned.
@@ -275,6 +294,11 @@ final class Holds {
                         "The digest is not that of the held rows. They have changed, or the home shard has lost records. Review the rows again.");
     }
 
+    /** Releases {@code hold}, which is due, and awaits no approval. */
+    void releaseHold(String payRunId, StoredRunHold hold) {
+        releaseHold(payRunId, hold, hold.toBuilder(), false);
+    }
+
     private StoredRunHold releaseHold(
             String payRunId, StoredRunHold before, StoredRunHold.Builder hold, boolean isApproval) {
         for (long holdId : before.getOpenIdsList()) {
@@ -333,7 +357,7 @@ final class Holds {
             book.markOverdue(payRunId);
             rows.awaitCommit(() -> mayHaveOverdueRuns = true);
         } else {
-            releaseHold(payRunId, hold, hold.toBuilder(), false);
+            releaseHold(payRunId, hold);
         }
     }
 

@@ -166,7 +166,6 @@ public final class PayFileService {
         } else {
             int rowCount = request.getCountKeys().getIdempotencyKeysCount()
                     + request.getAdmit().getKeysWithoutRunCount()
-                    + request.getListHeldRows().getLimit()
                     + request.getUpload().getPagesCount() * WageClaims.PAGE_ROW_COUNT / 10;
             rows.queueTask(rowCount, () -> {
                 Home home = homes.getHome(request.getEmployer());
@@ -231,11 +230,13 @@ public final class PayFileService {
                 content -> rows.awaitCommit(() -> reply.accept(content.build()));
         if (request.hasPutEmployer()) {
             PayFileReply.Builder content = employers.putEmployer(home.book(), request.getPutEmployer());
-            if (request.getEmployer().equals(Employers.DEFAULT) && !content.hasError()) {
-                rows.awaitCommit(() -> defaultRules.announceSettings(() -> reply.accept(content.build())));
-            } else {
-                replyAfterCommit.accept(content);
-            }
+            homes.holds.getProvisionalHolds().applyThresholds(home, () -> {
+                if (request.getEmployer().equals(Employers.DEFAULT) && !content.hasError()) {
+                    rows.awaitCommit(() -> defaultRules.announceSettings(() -> reply.accept(content.build())));
+                } else {
+                    replyAfterCommit.accept(content);
+                }
+            });
             rebuild.startIfHome();
             return;
         }
@@ -244,11 +245,20 @@ public final class PayFileService {
             return;
         }
         if (request.hasApprove() || request.hasListHeldRows()) {
-            PayFileReply.Builder content = request.hasApprove()
-                    ? homes.holds.approveRun(request.getApprove())
-                    : HeldRows.listRows(home, request.getListHeldRows());
-            // A deposed primary may lack a later file or cancellation.
-            rows.awaitCommit(() -> commitLog.confirmEpoch(() -> reply.accept(content.build())));
+            String payRunId = request.hasApprove()
+                    ? request.getApprove().getPayRunId()
+                    : request.getListHeldRows().getPayRunId();
+            homes.holds
+                    .getAmendments()
+                    .confirmAmendments(
+                            payRunId,
+                            () -> rows.queueTask(request.getListHeldRows().getLimit(), () -> {
+                                PayFileReply.Builder content = request.hasApprove()
+                                        ? homes.holds.approveRun(request.getApprove())
+                                        : HeldRows.listRows(home, request.getListHeldRows());
+                                // A deposed primary may lack a later file or cancellation.
+                                rows.awaitCommit(() -> commitLog.confirmEpoch(() -> reply.accept(content.build())));
+                            }));
             return;
         }
         if (request.hasCountKeys()) {
@@ -364,6 +374,8 @@ public final class PayFileService {
                 home.cancellations().closeRun(payRunId, request.getClose().getCorrectedBy());
                 rows.awaitCommit(sendReply);
             });
+        } else if (home.book().getAppliedRun(payRunId).getHasHold()) {
+            homes.holds.getAmendments().confirmAmendments(payRunId, sendReply);
         } else {
             sendReply.run();
         }

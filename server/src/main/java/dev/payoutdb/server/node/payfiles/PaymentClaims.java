@@ -119,7 +119,8 @@ final class PaymentClaims {
 
     /** Claims the rows of {@code request}, and replies with the indexes of those that another employer has. */
     void claimPayments(RunRows request, Consumer<PayFileReply> onCommitted) {
-        List<WageClaim> payments = request.getRowsList();
+        boolean isCheck = request.getCheckedRowsCount() > 0;
+        List<WageClaim> payments = isCheck ? request.getCheckedRowsList() : request.getRowsList();
         rows.readAhead(
                 payments.stream().map(PaymentClaims::createKey).toList(),
                 () -> rows.queueTask(payments.size(), () -> {
@@ -130,11 +131,12 @@ final class PaymentClaims {
                     PayFileReply.Builder reply = PayFileReply.newBuilder();
                     for (int index = 0; index < payments.size(); index++) {
                         WageClaim payment = payments.get(index);
-                        if (!request.getAreStopped()
-                                && Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT)) {
-                            defaultRules.reserveKey(payment);
-                        } else if (!claimPayment(payment)) {
+                        boolean isReservation = !request.getAreStopped()
+                                && Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT);
+                        if (isCheck || isReservation ? hasOtherOwner(payment) : !claimPayment(payment)) {
                             reply.addConflictIndexes(index);
+                        } else if (!isCheck && isReservation) {
+                            defaultRules.reserveKey(payment);
                         }
                     }
                     rows.awaitCommit(() -> onCommitted.accept(reply.build()));
@@ -163,16 +165,28 @@ final class PaymentClaims {
         return appender.getUnappliedPosition(Employers.toLocalId(payment.getIdempotencyKey())) != 0;
     }
 
+    /** Returns the employer that has {@code payment}, whose claim has {@code key}, or the empty string. */
+    private ByteString findOwner(ByteString key, WageClaim payment) {
+        ByteString owner = rows.getRow(key);
+        return owner.isEmpty() && isDefaultPayout(payment) ? DEFAULT_OWNER : owner;
+    }
+
+    private static ByteString getEmployer(WageClaim payment) {
+        return ByteString.copyFromUtf8(Employers.parseEmployer(payment.getIdempotencyKey()));
+    }
+
+    private boolean hasOtherOwner(WageClaim payment) {
+        ByteString owner = findOwner(createKey(payment), payment);
+        return !owner.isEmpty() && !owner.equals(getEmployer(payment));
+    }
+
     @CanIgnoreReturnValue
     private boolean claimPayment(WageClaim payment) {
         ByteString key = createKey(payment);
-        ByteString employer = ByteString.copyFromUtf8(Employers.parseEmployer(payment.getIdempotencyKey()));
-        ByteString owner = rows.getRow(key);
+        ByteString employer = getEmployer(payment);
+        ByteString owner = findOwner(key, payment);
         if (!owner.isEmpty()) {
             return owner.equals(employer);
-        }
-        if (isDefaultPayout(payment)) {
-            return employer.equals(DEFAULT_OWNER);
         }
         if (!hasClaims()) {
             hasClaims = true;

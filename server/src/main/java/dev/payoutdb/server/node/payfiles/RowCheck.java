@@ -83,6 +83,7 @@ final class RowCheck {
     /** The open hold's row that this row tries to replace from outside that row's run. */
     private @Nullable WageClaim foreignHeldRow;
 
+    private String replacementRefusal = "";
     private boolean hasUsedKey;
     private boolean hasChangedKey;
     private boolean isKnown;
@@ -99,7 +100,7 @@ final class RowCheck {
         this.row = row;
         claim = row.toBuilder()
                 .clearAccountNumberSuffix()
-                .clearAdapterRefusal()
+                .clearCreationRefusal()
                 .setFileNumber(attempt.getFile().getId().getNumber())
                 .setAttempt(attempt.getFile().getAttempt())
                 .build();
@@ -170,7 +171,9 @@ final class RowCheck {
         Lookup.Builder lookup =
                 Lookup.newBuilder().setAccountId(row.getAccountId()).setReplacementKey(row.getIdempotencyKey());
         if (!row.getReplaces().isEmpty()) {
-            return Optional.of(lookup.setIdempotencyKey(row.getReplaces()).build());
+            return Optional.of(lookup.setIdempotencyKey(row.getReplaces())
+                    .setReplacementPayRunId(getDeclaration().getPayRunId())
+                    .build());
         }
         Match found = home.corrections()
                 .reserveMatch(claim, getDeclaration().getCorrectsList())
@@ -192,7 +195,6 @@ final class RowCheck {
         List<Wage> chain = result.getChainList();
         chainKeys = new HashSet<>(Lists.transform(chain, wage -> wage.getClaim().getIdempotencyKey()));
         if (match == null) {
-            // The account's shard refuses an invalid replacement by itself.
             chainKeys.add(row.getReplaces());
             boolean isValid = result.getFound() && result.getRefusal().isEmpty();
             boolean isKeyUsed =
@@ -206,9 +208,10 @@ final class RowCheck {
                         .findFirst()
                         .orElse(null);
             }
+            replacementRefusal = findReplacementRefusal(result);
             claim = claim.toBuilder()
                     .setIsAmendment(amended != null)
-                    .setIsRejected(!isValid && amended == null)
+                    .setIsRejected(!replacementRefusal.isEmpty())
                     .setOriginalPayRunId(chain.isEmpty() ? "" : chain.getFirst().getPayRunId())
                     .build();
             exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
@@ -246,6 +249,17 @@ final class RowCheck {
         }
     }
 
+    /** Returns why the account's shard would refuse the row's own {@code replaces}, or the empty string. */
+    private String findReplacementRefusal(WageReply.Result result) {
+        if (result.hasStoredReplaces()) {
+            return result.getStoredReplaces().equals(row.getReplaces()) ? "" : "Another payout has the row's key.";
+        }
+        if (!result.getFound()) {
+            return "This account has no payout with that key.";
+        }
+        return amended == null ? result.getRefusal() : result.getAmendmentRefusal();
+    }
+
     /** A row that replaces a held one of its run amends it. That one must have a payout, or this row would be refused. */
     private void findAmendedRow() {
         String payRunId = getDeclaration().getPayRunId();
@@ -261,8 +275,12 @@ final class RowCheck {
             return;
         }
         amended = held.toBuilder().setHold(book.getHold(held)).build();
-        if (hold.getAmendedKeysList().contains(row.getReplaces())) {
-            addFinding(Kind.TOO_LATE, held, payRunId, "Another row has amended it. Put that row's key into replaces.");
+        if (Amendments.isAmended(hold, row.getReplaces())) {
+            addFinding(
+                    Kind.TOO_LATE,
+                    held,
+                    payRunId,
+                    "Another row has amended it. Submit that row if it has no payout, and put its key into replaces.");
         }
     }
 
@@ -729,9 +747,9 @@ final class RowCheck {
         return hasChangedKey;
     }
 
-    /** Returns whether the row's own {@code replaces} is invalid. */
-    boolean isRejected() {
-        return claim.getIsRejected();
+    /** Returns why the row's own {@code replaces} is invalid, or the empty string. */
+    String getReplacementRefusal() {
+        return replacementRefusal;
     }
 
     boolean isCorrection() {

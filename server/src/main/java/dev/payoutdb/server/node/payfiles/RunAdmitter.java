@@ -113,8 +113,10 @@ final class RunAdmitter {
                         Origin.IMPLICIT)
                 .getId()
                 .getNumber();
-        for (List<Integer> page : Lists.partition(unknownIndexes, WageClaims.PAGE_ROW_COUNT)) {
-            book.addPage(fileNumber, book.getFile(fileNumber).getRowCount(), Lists.transform(page, run::getRows));
+        List<WageClaim> rows =
+                unknownIndexes.stream().map(run::getRows).distinct().toList();
+        for (List<WageClaim> page : Lists.partition(rows, WageClaims.PAGE_ROW_COUNT)) {
+            book.addPage(fileNumber, book.getFile(fileNumber).getRowCount(), page);
             book.getRows().allowCommit();
         }
         home.seals()

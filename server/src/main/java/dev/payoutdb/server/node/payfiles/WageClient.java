@@ -103,7 +103,23 @@ final class WageClient {
     /** Claims {@code payments}, and calls exactly one of the callbacks. {@code onCommitted} gets those that another employer has. */
     void claimPayments(List<WageClaim> payments, Consumer<Set<WageClaim>> onCommitted, IntConsumer onUnavailable) {
         sendClaims(
-                payments, this::getPaymentShard, PayFileRequest.Builder::setClaimPayments, onCommitted, onUnavailable);
+                payments,
+                this::getPaymentShard,
+                PayFileRequest.Builder::setClaimPayments,
+                true,
+                onCommitted,
+                onUnavailable);
+    }
+
+    /** As {@link #claimPayments}, without claiming anything. */
+    void checkPayments(List<WageClaim> payments, Consumer<Set<WageClaim>> onChecked, IntConsumer onUnavailable) {
+        sendClaims(
+                payments,
+                this::getPaymentShard,
+                (request, rows) -> request.setClaimPayments(RunRows.newBuilder().addAllCheckedRows(rows.getRowsList())),
+                false,
+                onChecked,
+                onUnavailable);
     }
 
     /** As {@link #claimPayments}, also for rows of the employer default. */
@@ -113,6 +129,7 @@ final class WageClient {
                 payments,
                 this::getPaymentShard,
                 (request, rows) -> request.setClaimPayments(rows.setAreStopped(true)),
+                true,
                 onCommitted,
                 onUnavailable);
     }
@@ -123,6 +140,7 @@ final class WageClient {
                 rows,
                 row -> context.getTopology().getShardMap().getClaimShard(row.getIdempotencyKey()),
                 PayFileRequest.Builder::setClaimKeys,
+                true,
                 onCommitted,
                 onUnavailable);
     }
@@ -131,11 +149,12 @@ final class WageClient {
         return context.getTopology().getShardMap().getPaymentShard(payment.getAccountId());
     }
 
-    /** A claim is permanent. So none is sent until each of several shards has shown that it accepts claims. */
+    /** No permanent claim is sent until each of several shards has shown that it accepts claims. */
     private void sendClaims(
             List<WageClaim> rows,
             Function<WageClaim, Integer> getShard,
             BiFunction<PayFileRequest.Builder, RunRows.Builder, PayFileRequest.Builder> setOperation,
+            boolean isPermanent,
             Consumer<Set<WageClaim>> onCommitted,
             IntConsumer onUnavailable) {
         Set<WageClaim> conflicts = new HashSet<>();
@@ -155,7 +174,9 @@ final class WageClient {
         List<Call> calls = new ArrayList<>();
         long oldestProofMs = context.environment().loop().monotonicMillis() - CLAIM_PROOF_MS;
         rowsByShard.forEach((shard, ownRows) -> {
-            if (rowsByShard.size() > 1 && claimTimesByShard.getOrDefault(shard, Long.MIN_VALUE) < oldestProofMs) {
+            if (isPermanent
+                    && rowsByShard.size() > 1
+                    && claimTimesByShard.getOrDefault(shard, Long.MIN_VALUE) < oldestProofMs) {
                 probes.add(createCall.apply(shard, List.of()));
             }
             Lists.partition(ownRows, WageClaims.PAGE_ROW_COUNT)

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.Reissues;
@@ -96,9 +97,8 @@ final class WageImport {
     /** Tells {@code onComplete}, in a task of {@link HomeRows}, whether {@code scan} has a row of a file that the home shard lacks. */
     void findLostFile(PayoutScan scan, Consumer<Boolean> onComplete) {
         boolean[] isFound = {false};
-        Consumer<List<Wage>> check = wages -> isFound[0] |= wages.stream()
-                .anyMatch(wage -> isUnknown(wage)
-                        && (wage.hasHold() || !isReplacementWithinRun(wage.getClaim(), wage.getPayRunId())));
+        Consumer<List<Wage>> check = wages -> isFound[0] |=
+                wages.stream().anyMatch(wage -> isUnknown(wage) && (wage.hasHold() || !isReplacementWithinRun(wage)));
         scanPayouts(scan, check, () -> onComplete.accept(isFound[0]));
     }
 
@@ -223,8 +223,11 @@ final class WageImport {
             new ThresholdTotals(home)
                     .addAmounts(sumAmounts(wages), book.getFile(fileNumber).getReleasedAtMs());
         }
-        claims.forEach(claim ->
-                addClaim(home, claim.toBuilder().setFileNumber(fileNumber).build(), payRunId));
+        Streams.forEachPair(
+                wages.stream(),
+                claims.stream(),
+                (wage, claim) -> addClaim(
+                        home, wage, claim.toBuilder().setFileNumber(fileNumber).build()));
     }
 
     private static Map<String, Long> sumAmounts(List<Wage> wages) {
@@ -252,6 +255,7 @@ final class WageImport {
                                     hold.getReleaseAtMs(),
                                     hold.getMovedPayDate().isEmpty() ? schedule.getPayDate() : hold.getMovedPayDate()),
                             true,
+                            false,
                             wages.stream().map(Wage::getSubmittedBy).distinct().toList(),
                             wages.size(),
                             sumAmounts(wages),
@@ -261,20 +265,23 @@ final class WageImport {
     }
 
     /** Such a payout is no row of the run's file, so a rerun of that file must not need its key. */
-    private boolean isReplacementWithinRun(WageClaim claim, String payRunId) {
+    private boolean isReplacementWithinRun(Wage wage) {
+        WageClaim claim = wage.getClaim();
         ClaimIndex index = homes.getHomeOf(claim.getIdempotencyKey()).index();
         return !claim.getReplaces().isEmpty()
-                && (Reissues.isReissue(claim.getIdempotencyKey(), claim.getReplaces())
-                        || index.streamRunClaims(index.readManifest(claim.getReplaces()), payRunId)
+                && (wage.getReplacesWithinRun()
+                        || Reissues.isReissue(claim.getIdempotencyKey(), claim.getReplaces())
+                        || index.streamRunClaims(index.readManifest(claim.getReplaces()), wage.getPayRunId())
                                 .findAny()
                                 .isPresent());
     }
 
-    private void addClaim(Home home, WageClaim claim, String payRunId) {
+    private void addClaim(Home home, Wage wage, WageClaim claim) {
+        String payRunId = wage.getPayRunId();
         ClaimIndex index = home.index();
         PayFileBook book = home.book();
         Claims manifest = index.readManifest(claim.getIdempotencyKey());
-        if (index.streamRunClaims(manifest, payRunId).findAny().isEmpty() && !isReplacementWithinRun(claim, payRunId)) {
+        if (index.streamRunClaims(manifest, payRunId).findAny().isEmpty() && !isReplacementWithinRun(wage)) {
             book.updateRun(payRunId, run -> run.setKeyCount(run.getKeyCount() + 1));
         }
         index.addPermanent(manifest, claim);

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.PayRunKeys;
+import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.payout.RequestHash;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.ClaimFence;
 import dev.payoutdb.core.proto.Envelope;
@@ -30,6 +33,7 @@ import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.store.CreationTimeIndex.PositionRange;
 import dev.payoutdb.server.node.state.store.IndexEntry;
+import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.node.writes.WriteHandler;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.List;
@@ -160,10 +164,17 @@ public final class WageServer {
             return result.setIsRunCancelled(payout != null || (run != null && run.hasCancelledBy()));
         }
         result.setFound(true);
+        if (lookup.hasRow()) {
+            findRowConflict(lookup, payout).ifPresent(result::setRowConflict);
+        }
         if (lookup.getSubject() == Subject.CHAIN) {
             StoredPayoutOrBuilder last = ReplacementRules.getLastOfChain(state, payout);
-            ReplacementRules.findRefusal(state, last, lookup.getReplacementKey())
-                    .ifPresent(result::setRefusal);
+            if (lookup.hasReplacementPayRunId()) {
+                checkReplacement(lookup, result);
+            } else {
+                ReplacementRules.findRefusal(state, last, lookup.getReplacementKey())
+                        .ifPresent(result::setRefusal);
+            }
             StoredPayoutOrBuilder member = last;
             while (member != null && result.getChainCount() < MAX_CHAIN_LENGTH) {
                 result.addChain(0, createWage(member));
@@ -171,6 +182,46 @@ public final class WageServer {
             }
         }
         return result;
+    }
+
+    /** Applies the check that the row's write will get. */
+    private void checkReplacement(Lookup lookup, WageReply.Result.Builder result) {
+        PayoutSubmission replacement = new PayoutSubmission(
+                PayoutRequest.newBuilder()
+                        .setIdempotencyKey(lookup.getReplacementKey())
+                        .setAccountId(lookup.getAccountId())
+                        .setReplaces(lookup.getIdempotencyKey())
+                        .build(),
+                lookup.getReplacementPayRunId(),
+                "");
+        PayoutAppender appender = writes.getAppender();
+        appender.findReplacementRefusal(replacement).ifPresent(result::setRefusal);
+        if (appender.hasHeldOriginal(replacement.request())) {
+            appender.findAmendmentRefusal(replacement).ifPresent(result::setAmendmentRefusal);
+        }
+    }
+
+    /** Returns why {@code payout}, which has the key of the lookup's row, keeps that row from being paid. Of an echo, only the amount is certain. */
+    private Optional<String> findRowConflict(Lookup lookup, StoredPayoutOrBuilder payout) {
+        WageClaim row = lookup.getRow();
+        PayoutEvidence evidence = payout.getEvidence();
+        WageClaim stored = WageClaims.create(Protos.parse(PayoutRequest.parser(), payout.getBody()), "");
+        boolean hasOriginalBody = evidence.getForcedLedgerEpoch() == 0
+                && RequestHash.compute(payout.getBody()).equals(evidence.getRequestHash());
+        if (row.getAmountMinor() != evidence.getAmountMinor()
+                || !row.getCurrency().equalsIgnoreCase(evidence.getCurrency())
+                || (hasOriginalBody
+                        && !(WageClaims.hasEqualDestination(row, stored)
+                                && row.getSchedule().equals(stored.getSchedule())))) {
+            return Optional.of("belongs to a payout with another amount, date or destination");
+        }
+        boolean isStoppedInOtherRun = PayoutLifecycle.from(payout).isStoppedByPayRun()
+                && payout.getReplacedBy().isEmpty()
+                && !evidence.getPayRunId().equals(lookup.getPayRunId());
+        return isStoppedInOtherRun
+                ? Optional.of("belongs to a payout that the cancellation of the pay run %s has stopped"
+                        .formatted(evidence.getPayRunId()))
+                : Optional.empty();
     }
 
     private Optional<Wage> findUnlinkedPayout(String accountId, @Nullable StoredPayoutOrBuilder original) {
@@ -217,8 +268,14 @@ public final class WageServer {
                 ? PayRunKeys.parseSplit(evidence.getIdempotencyKey(), evidence.getPayRunId(), evidence.getAccountId())
                 : evidence.getSplit();
         WageClaim.Builder claim = WageClaims.create(request.build(), split).toBuilder()
-                .setIsMatched(!evidence.getReplaces().isEmpty());
-        Wage.Builder wage = Wage.newBuilder();
+                .setIsMatched(!evidence.getReplaces().isEmpty())
+                // The body may be the bank's echo.
+                .clearExactDestinationHash();
+        StoredPayoutOrBuilder replaced = state.findReplacedPayout(evidence);
+        Wage.Builder wage = Wage.newBuilder()
+                .setReplacesWithinRun(replaced != null
+                        && !evidence.getPayRunId().isEmpty()
+                        && ReplacementRules.getPossiblePayRunId(state, replaced).equals(evidence.getPayRunId()));
         if (evidence.hasHold() && payout.getReceiptId().isEmpty() && state.isUnreleased(payout)) {
             wage.setHold(evidence.getHold()).setSubmittedBy(evidence.getSubmittedBy());
         }

@@ -30,8 +30,12 @@ public final class ReplacementRules {
     private ReplacementRules() {}
 
     /** Returns why only a payout of a pay run may replace {@code original}. Any other is sent at once, without the home shard's release. */
-    public static Optional<String> findHoldRefusal(StoredPayoutOrBuilder original) {
+    public static Optional<String> findHoldRefusal(ShardState state, StoredPayoutOrBuilder original) {
+        // A hold that only awaits the resume must not prevent the repetition of a lost reissue.
+        boolean isHoldExempt = original.getEvidence().getHold().getAwaitsResume()
+                && (state.ledgers.mayRepeatLostActions() || !state.isUnreleased(original));
         return original.getEvidence().hasHold()
+                        && !isHoldExempt
                         && original.getBatchPosition() == 0
                         && original.getReceiptId().isEmpty()
                 ? Optional.of(

@@ -39,6 +39,14 @@ public final class SalvageRules {
             return SalvageStatus.DISMISSED;
         }
         boolean needsReview = payout.getClosed()
+                // Its approval may be missing, and the threshold that demanded one may be lost.
+                || (evidence.hasHold()
+                        && state.getPayRuns()
+                                        .getHoldPart(
+                                                evidence.getPayRunId(),
+                                                evidence.getHold().getId())
+                                        .getReleasedThroughPosition()
+                                == 0)
                 // The key has another payment here.
                 || state.findPayoutView(evidence.getIdempotencyKey()) != null
                 || state.getSalvage().isPayRunCancelled(evidence.getPayRunId())

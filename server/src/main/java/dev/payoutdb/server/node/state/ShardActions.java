@@ -57,7 +57,7 @@ final class ShardActions {
     private static Optional<String> findReissueRefusal(ShardState state, StoredPayout payout) {
         Optional<String> refusal =
                 Reissues.isUnresolvedReissue(payout) ? Optional.empty() : Reissues.findRefusal(payout);
-        return refusal.or(() -> ReplacementRules.findHoldRefusal(payout))
+        return refusal.or(() -> ReplacementRules.findHoldRefusal(state, payout))
                 .or(() -> ReplacementRules.findChainRefusal(
                         state, payout, Reissues.deriveKey(payout.getEvidence().getIdempotencyKey())));
     }

@@ -1,6 +1,9 @@
 package dev.payoutdb.server.node.writes;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.lifecycle.LifecycleCodec;
+import dev.payoutdb.core.lifecycle.PayoutEvent;
+import dev.payoutdb.core.lifecycle.PayoutLifecycle;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PaymentHash;
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -90,12 +93,31 @@ public final class PayoutAppender implements RowListener {
         if (original == null) {
             return Optional.of("This account has no payout with that key.");
         }
+        return findRefusal(submission, original);
+    }
+
+    /** Returns whether {@code replacement} names a payout that is held, and certainly unsent. */
+    public boolean hasHeldOriginal(PayoutRequest replacement) {
+        StoredPayoutOrBuilder original = findOriginal(replacement);
+        return original != null && state.isHeld(original) && state.isCancellable(original);
+    }
+
+    /** As {@link #findReplacementRefusal}, once the held payout that {@code amendment} names is cancelled. */
+    public Optional<String> findAmendmentRefusal(PayoutSubmission amendment) {
+        StoredPayout.Builder original = state.getPayout(amendment.request().getReplaces()).toBuilder();
+        PayoutLifecycle held = PayoutLifecycle.from(original);
+        LifecycleCodec.encode(held, held.apply(new PayoutEvent.Cancelled(ReplacementRules.AMENDMENT)), original);
+        return findRefusal(amendment, original);
+    }
+
+    private Optional<String> findRefusal(PayoutSubmission submission, StoredPayoutOrBuilder original) {
+        PayoutRequest request = submission.request();
         return unappliedReplacedKeys.contains(request.getReplaces())
                 ? Optional.of("The payout already has a replacement.")
                 : ReplacementRules.findRefusal(state, original, request.getIdempotencyKey())
                         .or(() -> ReplacementRules.findPayRunRefusal(
                                 state, request.getIdempotencyKey(), submission.payRunId()))
-                        .or(() -> ReplacementRules.findHoldRefusal(original)
+                        .or(() -> ReplacementRules.findHoldRefusal(state, original)
                                 .filter(_ -> submission.payRunId().isEmpty()))
                         .or(() -> findAmbiguousPayRun(submission, original));
     }
@@ -117,8 +139,7 @@ public final class PayoutAppender implements RowListener {
     }
 
     /** Returns the payout that {@code replacement} names, if it is of the same account. */
-    @Nullable
-    StoredPayoutOrBuilder findOriginal(PayoutRequest replacement) {
+    private @Nullable StoredPayoutOrBuilder findOriginal(PayoutRequest replacement) {
         StoredPayoutOrBuilder original = state.findPayoutView(replacement.getReplaces());
         return original != null && original.getEvidence().getAccountId().equals(replacement.getAccountId())
                 ? original

@@ -61,6 +61,12 @@ public final class WriteHandler {
     private static final WriteResult STALE_CLAIM =
             createResult(Outcome.STALE_CLAIM).build();
 
+    /** A router of any release reports this outcome as a refusal that a retry can overcome. */
+    private static final WriteResult DEFERRED_AMENDMENT = createResult(Outcome.STALE_ADMISSION)
+            .setMessage(
+                    "The shard must read the bank's log before an amendment can cancel its original. Send the same request again.")
+            .build();
+
     private record OpenRequest(String router, Envelope request) {}
 
     private record WriteId(long requestId, String key, List<LogPoint> token, String replaces, String payRunId) {}
@@ -98,6 +104,10 @@ public final class WriteHandler {
         this.hasAllPaymentClaims = hasAllPaymentClaims;
         this.isClaimedByOther = isClaimedByOther;
         this.findRefusalWithoutRun = findRefusalWithoutRun;
+    }
+
+    public PayoutAppender getAppender() {
+        return appender;
     }
 
     /** Answers a claim or write request without results. */
@@ -256,11 +266,12 @@ public final class WriteHandler {
         if (runRefusal.isPresent()) {
             return recordRejection(writeId, createResult(runRefusal.get()).build());
         }
-        if (write.getAdmission().getIsAmendment() && cancelAmendedPayout(request)) {
-            staleWritesByAccount.put(request.getAccountId(), request);
-            return STALE_CLAIM::toBuilder;
+        boolean isAmendment = write.getAdmission().getIsAmendment() && appender.hasHeldOriginal(request);
+        if (isAmendment && state.defersCancellations()) {
+            return recordRejection(writeId, DEFERRED_AMENDMENT);
         }
-        Optional<String> replacementRefusal = appender.findReplacementRefusal(submission);
+        Optional<String> replacementRefusal =
+                isAmendment ? appender.findAmendmentRefusal(submission) : appender.findReplacementRefusal(submission);
         if (replacementRefusal.isPresent()) {
             return recordRejection(
                     writeId,
@@ -273,14 +284,18 @@ public final class WriteHandler {
             staleWritesByAccount.put(request.getAccountId(), request);
             return STALE_CLAIM::toBuilder;
         }
-        long position = appender.appendPayout(
+        long position = isAmendment ? appendAmendment(submission, write) : appendPayout(submission, write);
+        return () -> acknowledgePayout(key, position);
+    }
+
+    private long appendPayout(PayoutSubmission submission, PayoutWrite write) {
+        return appender.appendPayout(
                 submission,
                 write.getBody(),
                 write.getSubmissionId(),
                 0,
                 "",
                 write.getAdmission().hasHold() ? write.getAdmission().getHold() : null);
-        return () -> acknowledgePayout(key, position);
     }
 
     /** Returns false if the home shard may have lost the admission. Appends the run's cancellation if this shard has missed it. */
@@ -302,20 +317,18 @@ public final class WriteHandler {
         return true;
     }
 
-    /** Appends the cancellation of the payout that {@code amendment} replaces, if that is held. The router then repeats the write. */
-    private boolean cancelAmendedPayout(PayoutRequest amendment) {
-        StoredPayoutOrBuilder original = appender.findOriginal(amendment);
-        if (original == null
-                || !state.isHeld(original)
-                || !state.isCancellable(original)
-                || state.defersCancellations()) {
-            return false;
-        }
-        commitLog.append(LogRecord.newBuilder()
-                .setOperatorAction(OperatorAction.newBuilder()
-                        .setAttribution(ReplacementRules.AMENDMENT)
-                        .setCancelIdempotencyKey(amendment.getReplaces())));
-        return true;
+    /**
+     * Commits the cancellation of the held original only together with its replacement. No batch can precede them in the log, because a
+     * batch takes only payouts whose release is applied.
+     */
+    private long appendAmendment(PayoutSubmission amendment, PayoutWrite write) {
+        return commitLog.appendAtomically(() -> {
+            commitLog.append(LogRecord.newBuilder()
+                    .setOperatorAction(OperatorAction.newBuilder()
+                            .setAttribution(ReplacementRules.AMENDMENT)
+                            .setCancelIdempotencyKey(amendment.request().getReplaces())));
+            appendPayout(amendment, write);
+        });
     }
 
     /** Returns whether {@code replacement} is valid now, and none of {@code earlierWrites} replaces the same payout. */

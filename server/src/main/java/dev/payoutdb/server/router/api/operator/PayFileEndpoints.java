@@ -10,7 +10,6 @@ import com.google.common.collect.Lists;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.InvalidPayoutException;
-import dev.payoutdb.core.payout.NewPayoutRules;
 import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -237,10 +236,7 @@ public final class PayFileEndpoints {
                 "must be an integer of at least 0, and a file has at most " + MAX_ROW_COUNT + " rows");
     }
 
-    /**
-     * A row that only {@code NewPayoutRules} refuses is stored, because it may replay a payout, and is else missing from the run. If
-     * the cause is the bank's adapter, the seal refuses the file instead.
-     */
+    /** A row that only {@code NewPayoutRules} refuses is stored, because it may replay a payout. If it does not, the seal refuses the file. */
     private WageClaim readRow(JsonParser parser, int itemIndex, EmployerScope scope, String employer)
             throws IOException {
         try {
@@ -248,13 +244,10 @@ public final class PayFileEndpoints {
             if (!Employers.matchesFilter(payout.request().getIdempotencyKey(), employer)) {
                 throw new InvalidPayoutException("idempotency_key", "must be of the file's employer");
             }
-            WageClaim row = WageClaims.create(payout.request(), payout.split());
-            return NewPayoutRules.findAdapterViolation(
-                            payout.request(), client.getTopology().getProvider().id())
-                    .map(violation -> row.toBuilder()
-                            .setAdapterRefusal(violation.field() + " " + violation.rule())
-                            .build())
-                    .orElse(row);
+            return WageClaims.createFileRow(
+                    payout,
+                    client.getSetting(Setting.MAX_AMOUNT_USD),
+                    client.getTopology().getProvider().id());
         } catch (InvalidPayoutException e) {
             String prefix = "payouts[%d].".formatted(itemIndex);
             throw new Problem(ProblemCode.INVALID_REQUEST, prefix + e.getMessage()).setField(prefix + e.getField());

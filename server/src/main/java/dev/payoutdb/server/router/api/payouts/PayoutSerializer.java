@@ -15,6 +15,7 @@ import dev.payoutdb.core.proto.ChangeNotice;
 import dev.payoutdb.core.proto.ConflictingReceipt;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutAction;
+import dev.payoutdb.core.proto.PayoutHold;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.Rejection;
@@ -160,8 +161,9 @@ public final class PayoutSerializer {
         json.writeString(WAGE_LABELS.get(wage));
         writeAllowedActions(json, details, lifecycle);
         if (details.getIsHeld()) {
+            PayoutHold hold = details.getEvidence().getHold();
             json.writeStringField(
-                    "hold_reason", details.getEvidence().getHold().getReleaseAtMs() == 0 ? "approval" : "schedule");
+                    "hold_reason", hold.getReleaseAtMs() == 0 && !hold.getAwaitsResume() ? "approval" : "schedule");
         }
     }
 
