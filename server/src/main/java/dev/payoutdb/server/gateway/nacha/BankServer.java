@@ -1,13 +1,24 @@
 package dev.payoutdb.server.gateway.nacha;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** The bank's file server. One thread uses it, and each method connects if necessary. */
 interface BankServer extends AutoCloseable {
-    /** A file of the bank's outbound directory. */
-    record Report(String name, long sizeBytes, long modifiedAtMs) {}
+    int MAX_REPORT_BYTES = 64 << 20;
+
+    /** A file below the bank's outbound directory. A name that ends in a slash is a directory that cannot be listed. */
+    record Report(String name, long sizeBytes, long modifiedAtMs) {
+        /** Two contents can have the same ID, and one content can have many. */
+        String computeListingId() {
+            return Hashing.sha256()
+                    .hashString(sizeBytes + "/" + modifiedAtMs + "/" + name, StandardCharsets.UTF_8)
+                    .toString();
+        }
+    }
 
     /** Throws unless the server can take a file now. */
     void checkConnection() throws IOException;
@@ -26,9 +37,10 @@ interface BankServer extends AutoCloseable {
 
     void deleteStagedFile(String name) throws IOException;
 
+    /** Follows links and subdirectories. It also returns what it cannot follow, which then cannot be read. */
     List<Report> listReports() throws IOException;
 
-    /** Reads at most {@code report.sizeBytes()}. */
+    /** Reads the present content, whatever its listed size, and throws if it exceeds {@link #MAX_REPORT_BYTES}. */
     byte[] readReport(Report report) throws IOException;
 
     /** Ends the connection, also one that has failed. The next call opens another. */

@@ -1,8 +1,12 @@
 package dev.payoutdb.server.gateway.nacha;
 
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import dev.payoutdb.core.proto.RailFile;
 import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReportStatement;
 import dev.payoutdb.server.gateway.BankProvider;
+import dev.payoutdb.server.gateway.nacha.AcknowledgementLine.Scope;
 import dev.payoutdb.server.gateway.nacha.AcknowledgementLine.Status;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,33 +15,49 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the lines of a report against the archived copy of one file, and gives each of its entries its result. */
+/**
+ * Checks the lines of a report against the archived copy of one file, and finds what they change in the results of its entries. A line
+ * that repeats an earlier statement changes nothing. See journal/bank-reports.md.
+ */
 final class FileAcknowledgement {
+    /** The search for the rejected entries that a line omits tries every subset of at most this many groups. */
+    private static final int MAX_REJECTION_GROUPS = 16;
+
+    /** The shard ignores a conflict whose ID it has, so each distinct statement has its own {@code idSuffix}. */
+    private record Conflict(String idSuffix, String reason) {}
+
+    private static final Conflict PREMATURE_REJECTION = new Conflict(
+            "-DOUBTFUL",
+            "a report rejects it, but one had named its file before the bank got it, so the bank may still pay it");
+    private static final Conflict REJECTED_DUPLICATE = new Conflict(
+            "-DUPLICATE", "the bank has rejected it, and has also called it a duplicate, whose first copy may be paid");
+
     private final RailLog log;
     private final RailFile file;
+    private final FileStatements statements;
+    private final boolean wasReportedPrematurely;
 
-    /** These arrays are indexed by an entry's offset from the file's first ordinal. */
+    /** These arrays and sets are indexed by an entry's offset from the file's first ordinal. */
     private final long[] amountsMinor;
 
     private final long[] traceNumbers;
     private final @Nullable AcknowledgementLine[] results;
-    private final BitSet rejectedOffsets;
-
-    /** The rejected entries that a line shows as paid, or as still open. */
-    private final BitSet contradictedOffsets = new BitSet();
-
-    /** The entries whose rejection may have been written before the bank got the file. */
-    private final BitSet doubtfulOffsets = new BitSet();
+    private final BitSet declinedOffsets;
+    private final Map<Conflict, BitSet> offsetsByConflict = new LinkedHashMap<>();
 
     /** The offsets in the order of the file, and the index in it at which each batch ends. */
     private final int[] offsets;
 
     private final List<Integer> batchEndIndexes = new ArrayList<>();
-    private String problem = "";
 
     FileAcknowledgement(Rail rail, RailFile file, List<AcknowledgementLine> lines) throws IOException, ReportException {
         log = rail.log();
@@ -47,14 +67,21 @@ final class FileAcknowledgement {
         traceNumbers = new long[entryCount];
         results = new AcknowledgementLine[entryCount];
         offsets = new int[entryCount];
-        rejectedOffsets = log.getIndex().listRejectedEntries(file);
+        statements = new FileStatements(
+                file.getNumber(), entryCount, log.getIndex().getReports().listStatements(file.getNumber()));
+        declinedOffsets = log.getIndex().listRejectedEntries(file);
+        wasReportedPrematurely = log.getIndex().wasReportedPrematurely(file.getNumber());
         try (InputStream input = rail.archive()
                 .openObject(file.getName())
                 .orElseThrow(() -> new IOException("The archive has lost " + file.getName()))) {
-            NachaReader.readEntries(input, this::addEntry);
+            Optional<String> mismatch = NachaReader.readEntries(rail.lease().renewWhileReading(input), this::addEntry);
+            if (mismatch.isPresent()) {
+                throw new ReportException(
+                        "the archive's copy of %s is damaged: %s".formatted(file.getName(), mismatch.get()));
+            }
         }
         for (AcknowledgementLine line : lines.stream()
-                .sorted(Comparator.comparing(AcknowledgementLine::status))
+                .sorted(Comparator.comparing(AcknowledgementLine::status).thenComparing(AcknowledgementLine::getScope))
                 .toList()) {
             applyLine(line);
         }
@@ -92,90 +119,214 @@ final class FileAcknowledgement {
                         offsets, number == 1 ? 0 : batchEndIndexes.get(number - 2), batchEndIndexes.get(number - 1));
     }
 
-    private void applyLine(AcknowledgementLine line) throws ReportException {
-        int[] all = selectOffsets(line);
-        int[] unrejected =
-                IntStream.of(all).filter(offset -> !rejectedOffsets.get(offset)).toArray();
-        int[] selected = hasTotals(line, all) ? all : unrejected;
-        if (!hasTotals(line, selected)) {
-            throw new ReportException(
-                    line.lineNumber(),
-                    "it states entry_count=%d and credit_total=%s, but %s has %d entries of %s there that are not rejected"
-                            .formatted(
-                                    line.entryCount(),
-                                    BigDecimal.valueOf(line.creditMinor(), 2),
-                                    file.getName(),
-                                    selected.length,
-                                    BigDecimal.valueOf(sumAmounts(selected), 2)));
-        }
-        // A file may be accepted although one of its entries is rejected.
-        if (line.status() == Status.SETTLED || (line.status() != Status.REJECTED && unrejected.length == 0)) {
-            IntStream.of(selected).filter(rejectedOffsets::get).forEach(contradictedOffsets::set);
-        }
-        switch (line.status()) {
-            case REJECTED -> {
-                if (log.getIndex().wasReportedPrematurely(file)) {
-                    IntStream.of(unrejected).forEach(doubtfulOffsets::set);
-                } else {
-                    IntStream.of(unrejected).forEach(offset -> results[offset] = line);
-                    IntStream.of(unrejected).forEach(rejectedOffsets::set);
-                }
-            }
-            case SETTLED -> IntStream.of(unrejected).forEach(offset -> results[offset] = line);
-            case ACCEPTED -> {}
-            case PENDED -> problem = "the bank holds it, and may still accept it";
-            case DUPLICATE -> problem = "the bank calls it a duplicate, and may have paid the first copy";
-        }
+    private boolean isRejected(int offset) {
+        return declinedOffsets.get(offset) || statements.hasStatus(offset, Status.REJECTED);
     }
 
-    private boolean hasTotals(AcknowledgementLine line, int[] selected) {
-        return line.entryCount() == selected.length && line.creditMinor() == sumAmounts(selected);
+    /** Returns the entries of {@code scope} that the totals of {@code line} may include. They may omit only rejected ones. */
+    private int[] matchTotals(AcknowledgementLine line, int[] scope) throws ReportException {
+        long omittedCount = scope.length - line.entryCount();
+        long omittedMinor = sumAmounts(scope) - line.creditMinor();
+        if (omittedCount == 0 && omittedMinor == 0) {
+            return scope;
+        }
+        int[] rejected = IntStream.of(scope).filter(this::isRejected).toArray();
+        BitSet omitted = findOmittedEntries(rejected, omittedCount, omittedMinor)
+                .orElseThrow(() -> new ReportException(
+                        line.lineNumber(),
+                        "it states entry_count=%d and credit_total=%s, but %s has %d entries of %s there that are not rejected"
+                                .formatted(
+                                        line.entryCount(),
+                                        BigDecimal.valueOf(line.creditMinor(), 2),
+                                        file.getName(),
+                                        scope.length - rejected.length,
+                                        BigDecimal.valueOf(sumAmounts(scope) - sumAmounts(rejected), 2))));
+        return IntStream.of(scope).filter(offset -> !omitted.get(offset)).toArray();
+    }
+
+    /**
+     * Returns the entries that are in every subset of {@code rejected} with the given totals, or nothing without such a subset. A line
+     * may be older than some rejections, and then omits only the others.
+     */
+    private Optional<BitSet> findOmittedEntries(int[] rejected, long omittedCount, long omittedMinor) {
+        List<int[]> groups = groupRejections(rejected, omittedCount);
+        long[] groupsMinor = groups.stream().mapToLong(this::sumAmounts).toArray();
+        int commonMask = -1;
+        for (int mask = 1; mask < 1 << groups.size(); mask++) {
+            long count = 0;
+            long sumMinor = 0;
+            for (int index = 0; index < groups.size(); index++) {
+                if ((mask >> index & 1) == 1) {
+                    count += groups.get(index).length;
+                    sumMinor += groupsMinor[index];
+                }
+            }
+            if (count == omittedCount && sumMinor == omittedMinor) {
+                commonMask &= mask;
+            }
+        }
+        if (commonMask == -1) {
+            return Optional.empty();
+        }
+        BitSet omitted = new BitSet();
+        for (int index = 0; index < groups.size(); index++) {
+            if ((commonMask >> index & 1) == 1) {
+                IntStream.of(groups.get(index)).forEach(omitted::set);
+            }
+        }
+        return Optional.of(omitted);
+    }
+
+    /** Returns the finest groups that can be searched: single entries, each report's rejections, or all together. */
+    private List<int[]> groupRejections(int[] rejected, long omittedCount) {
+        if (rejected.length == omittedCount) {
+            return List.of(rejected);
+        }
+        List<int[]> groups = IntStream.of(rejected)
+                .boxed()
+                .collect(Collectors.groupingBy(offset ->
+                        rejected.length <= MAX_REJECTION_GROUPS ? offset : statements.getRejectingReportNumber(offset)))
+                .values()
+                .stream()
+                .map(Ints::toArray)
+                .toList();
+        return groups.size() <= MAX_REJECTION_GROUPS ? groups : List.of(rejected);
     }
 
     private long sumAmounts(int[] selected) {
-        return IntStream.of(selected).mapToLong(offset -> amountsMinor[offset]).sum();
+        long sumMinor = 0;
+        for (int offset : selected) {
+            sumMinor += amountsMinor[offset];
+        }
+        return sumMinor;
     }
 
-    /** Returns what an operator must know of the file, or an empty string. */
-    String getProblem() {
-        return problem;
+    private void applyLine(AcknowledgementLine line) throws ReportException {
+        int[] scope = selectOffsets(line);
+        int[] included = matchTotals(line, scope);
+        FileStatements.Key key = new FileStatements.Key(line.status(), line.getScope(), line.settlementDate());
+        boolean isNew = false;
+        for (int offset : included) {
+            boolean hadStatus = statements.hasStatus(offset, line.status());
+            if (statements.addEntry(key, offset)) {
+                isNew = true;
+                applyStatement(line, offset, hadStatus);
+            }
+        }
+        // A file may be accepted although some of its entries are rejected. If all are, a new acceptance may be that of
+        // a repair.
+        if (isNew
+                && (line.status() == Status.ACCEPTED || line.status() == Status.PENDED)
+                && IntStream.of(scope).allMatch(declinedOffsets::get)) {
+            Conflict contradiction = createContradiction(line);
+            IntStream.of(included).forEach(offset -> addConflict(contradiction, offset));
+        }
+    }
+
+    /** {@code hadStatus} is whether another line has given the entry the same status. */
+    private void applyStatement(AcknowledgementLine line, int offset, boolean hadStatus) {
+        boolean isDeclined = declinedOffsets.get(offset);
+        if (line.status() == Status.SETTLED && isDeclined) {
+            addConflict(createContradiction(line), offset);
+        }
+        if (hadStatus) {
+            return;
+        }
+        if (line.status() == Status.SETTLED && !isDeclined) {
+            results[offset] = line;
+        } else if (line.status() == Status.DUPLICATE && isDeclined) {
+            addConflict(REJECTED_DUPLICATE, offset);
+        } else if (line.status() == Status.REJECTED && wasReportedPrematurely) {
+            addConflict(PREMATURE_REJECTION, offset);
+        } else if (line.status() == Status.REJECTED && !isDeclined) {
+            results[offset] = line;
+            declinedOffsets.set(offset);
+            if (statements.hasStatus(offset, Status.DUPLICATE)) {
+                addConflict(REJECTED_DUPLICATE, offset);
+            }
+        }
+    }
+
+    private static Conflict createContradiction(AcknowledgementLine line) {
+        return new Conflict(
+                "-" + line.status()
+                        + (line.getScope() == Scope.FILE ? "" : "-" + line.getScope())
+                        + (line.settlementDate().isEmpty() ? "" : "-" + line.settlementDate()),
+                "the bank has rejected it, and has also reported it as "
+                        + Ascii.toLowerCase(line.status().name()));
+    }
+
+    private void addConflict(Conflict conflict, int offset) {
+        offsetsByConflict.computeIfAbsent(conflict, _ -> new BitSet()).set(offset);
+    }
+
+    List<ReportStatement> listStatements() {
+        return statements.listNewStatements();
+    }
+
+    /**
+     * Returns what an operator must know of the file's entries without a result, or an empty string. It returns nothing while the file
+     * only waits for further acknowledgements, so that its timeout goes on.
+     */
+    Optional<String> findProblem() {
+        long duplicateCount = countOpenEntries(offset -> statements.hasStatus(offset, Status.DUPLICATE));
+        if (duplicateCount > 0) {
+            return Optional.of("the bank calls it a duplicate, and may have paid the first copy (entry_count=%d)"
+                    .formatted(duplicateCount));
+        }
+        long heldCount = countOpenEntries(statements::isHeld);
+        if (heldCount > 0) {
+            return Optional.of("the bank holds it, and may still accept it (entry_count=%d)".formatted(heldCount));
+        }
+        long unacknowledgedCount = countOpenEntries(offset -> !statements.hasStatus(offset, Status.ACCEPTED));
+        return unacknowledgedCount == 0
+                ? Optional.of("")
+                : Optional.of("no acknowledgement has arrived for entry_count=%d".formatted(unacknowledgedCount))
+                        .filter(_ -> log.getIndex().hasProblem(file));
+    }
+
+    private long countOpenEntries(IntPredicate filter) {
+        return IntStream.range(0, offsets.length)
+                .filter(offset -> !statements.hasStatus(offset, Status.SETTLED) && !isRejected(offset))
+                .filter(filter)
+                .count();
     }
 
     void createReceipts(ParsedReport.ReceiptSink sink) throws IOException {
-        int firstOffset = IntStream.range(0, results.length)
-                .filter(offset ->
-                        results[offset] != null || contradictedOffsets.get(offset) || doubtfulOffsets.get(offset))
-                .findFirst()
-                .orElse(results.length);
-        log.visitEntries(file.getFirstOrdinal() + firstOffset, file.getEndOrdinal(), (ordinal, acceptance) -> {
-            int offset = (int) (ordinal - file.getFirstOrdinal());
-            AcknowledgementLine line = results[offset];
-            if (line != null) {
-                Receipt.Builder result = acceptance.toBuilder().clearSubmitted();
-                sink.addReceipt(
-                        line.status() == Status.REJECTED
-                                ? result.setDeclined(true).setCode(line.code()).build()
-                                : BankProvider.addTrace(
-                                        result.build(),
-                                        NachaFields.formatNumber(traceNumbers[offset], 15),
-                                        line.settlementDate()));
-            }
-            if (contradictedOffsets.get(offset)) {
-                sink.addReceipt(BankProvider.createInvalidReceipt(
+        BitSet changedOffsets = new BitSet();
+        IntStream.range(0, results.length)
+                .filter(offset -> results[offset] != null)
+                .forEach(changedOffsets::set);
+        offsetsByConflict.values().forEach(changedOffsets::or);
+        log.visitEntries(
+                changedOffsets.stream().mapToLong(offset -> file.getFirstOrdinal() + offset), (ordinal, acceptance) -> {
+                    sink.addReceipts(createEntryReceipts((int) (ordinal - file.getFirstOrdinal()), acceptance));
+                    return true;
+                });
+    }
+
+    private List<Receipt> createEntryReceipts(int offset, Receipt acceptance) {
+        List<Receipt> receipts = new ArrayList<>(1);
+        AcknowledgementLine line = results[offset];
+        if (line != null) {
+            Receipt.Builder result = acceptance.toBuilder().clearSubmitted();
+            receipts.add(
+                    line.status() == Status.REJECTED
+                            ? result.setDeclined(true).setCode(line.code()).build()
+                            : BankProvider.addTrace(
+                                    result.build(),
+                                    NachaFields.formatNumber(traceNumbers[offset], 15),
+                                    line.settlementDate()));
+        }
+        offsetsByConflict.forEach((conflict, conflictOffsets) -> {
+            if (conflictOffsets.get(offset)) {
+                receipts.add(BankProvider.createInvalidReceipt(
                         acceptance.getIdempotencyKey(),
-                        acceptance.getReceiptId() + "-CONTRADICTED",
+                        acceptance.getReceiptId() + conflict.idSuffix(),
                         false,
-                        "the bank has rejected it, and has also reported it as accepted or settled"));
+                        conflict.reason()));
             }
-            if (doubtfulOffsets.get(offset)) {
-                sink.addReceipt(
-                        BankProvider.createInvalidReceipt(
-                                acceptance.getIdempotencyKey(),
-                                acceptance.getReceiptId() + "-DOUBTFUL",
-                                false,
-                                "a report rejects it, but one had named its file before the bank got it, so the bank may still pay it"));
-            }
-            return true;
         });
+        return receipts;
     }
 }

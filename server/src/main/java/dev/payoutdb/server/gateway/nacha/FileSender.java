@@ -39,6 +39,11 @@ final class FileSender {
         }
     }
 
+    /** Runs before each attempt to release a file, and prevents it by throwing. */
+    interface ReleaseListener {
+        void prepareRelease() throws IOException;
+    }
+
     private final Rail rail;
     private final Settings settings;
     private final Path temporaryFile;
@@ -69,11 +74,13 @@ final class FileSender {
     }
 
     /** Sends every file that is due. The caller holds the lease. */
-    void sendDueFiles() throws IOException {
+    void sendDueFiles(ReleaseListener listener) throws IOException {
         for (RailState state = rail.log().catchUp();
                 isFileDue(state);
                 state = rail.log().catchUp()) {
-            releaseFile(state.getIsOpenFileStaged() ? state.getOpenFile() : stageFile(state));
+            RailFile file = state.getIsOpenFileStaged() ? state.getOpenFile() : stageFile(state);
+            listener.prepareRelease();
+            releaseFile(file);
         }
     }
 

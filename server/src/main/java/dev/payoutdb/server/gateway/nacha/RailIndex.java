@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,12 +52,21 @@ final class RailIndex {
 
     private final KeyValueStore store;
     private final BankReferences references;
+    private final ReportRegistry reports = new ReportRegistry();
     private volatile RailState state;
 
     RailIndex(KeyValueStore store, BankReferences references) {
         this.store = store;
         this.references = references;
         state = Protos.parse(RailState.parser(), Objects.requireNonNullElse(store.get(STATE_KEY), EMPTY));
+        store.scan(new byte[] {REPORTS}, new byte[] {REPORTS + 1}, Integer.MAX_VALUE).stream()
+                .map(row -> Protos.parse(RailReport.parser(), row.value()))
+                .sorted(Comparator.comparingLong(RailReport::getSegmentNumber))
+                .forEach(reports::applyEvent);
+    }
+
+    ReportRegistry getReports() {
+        return reports;
     }
 
     RailState getState() {
@@ -97,6 +107,9 @@ final class RailIndex {
         store.write(rows.entrySet().stream()
                 .map(row -> new Mutation(row.getKey(), row.getValue()))
                 .toList());
+        if (segment.hasImportedReport()) {
+            reports.applyEvent(segment.getImportedReport());
+        }
         state = applied;
     }
 
@@ -193,8 +206,8 @@ final class RailIndex {
                 .map(row -> Protos.parse(RailFile.parser(), row));
     }
 
-    boolean wasReportedPrematurely(RailFile file) {
-        return store.get(createKey(PREMATURELY_REPORTED_FILES, file.getNumber())) != null;
+    boolean wasReportedPrematurely(long fileNumber) {
+        return store.get(createKey(PREMATURELY_REPORTED_FILES, fileNumber)) != null;
     }
 
     /** Returns the oldest ones. */
@@ -209,8 +222,15 @@ final class RailIndex {
                 .toList();
     }
 
-    Optional<RailReport> findReport(String id) {
-        return Optional.ofNullable(store.get(createReportKey(id))).map(row -> Protos.parse(RailReport.parser(), row));
+    /** Returns whether an acknowledgement has given {@code file} a problem that no later one has ended. */
+    boolean hasProblem(RailFile file) {
+        byte[] row = store.get(createKey(UNACKNOWLEDGED_FILES, file.getNumber()));
+        return row != null
+                && !Protos.parse(UnacknowledgedFile.parser(), row).getProblem().isEmpty();
+    }
+
+    boolean hasReportEvent(String id) {
+        return store.get(createReportKey(id)) != null;
     }
 
     private static byte[] createReportKey(String id) {

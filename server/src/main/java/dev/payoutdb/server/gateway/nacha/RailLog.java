@@ -21,9 +21,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -243,12 +245,18 @@ final class RailLog {
         return readReceipts(idempotencyKeys);
     }
 
-    /** As {@link #lookUpReceipts}. It marks the keys without a result as unconfirmed, and all keys unless {@code areReportsCurrent}. */
+    /**
+     * As {@link #lookUpReceipts}. It marks the keys without a result as unconfirmed, and all keys while a report is open or not
+     * {@code areReportsCurrent}.
+     */
     List<Receipt> lookUpResults(Collection<String> idempotencyKeys, boolean areReportsCurrent) throws IOException {
-        List<Receipt> receipts = lookUpReceipts(idempotencyKeys);
+        catchUp();
+        // A report is closed after its receipts are appended, so this must be read before them.
+        boolean hasAllResults = areReportsCurrent && !index.getReports().hasOpenReports();
+        List<Receipt> receipts = readReceipts(idempotencyKeys);
         Map<String, Receipt> lastReceipts = indexLastReceipts(receipts);
         return receipts.stream()
-                .map(receipt -> areReportsCurrent
+                .map(receipt -> hasAllResults
                                 && !lastReceipts
                                         .getOrDefault(receipt.getIdempotencyKey(), receipt)
                                         .getSubmitted()
@@ -280,18 +288,24 @@ final class RailLog {
 
     /** Visits the entries from {@code firstOrdinal} to before {@code endOrdinal}, which must be in the log. */
     void visitEntries(long firstOrdinal, long endOrdinal, EntryVisitor visitor) throws IOException {
-        long ordinal = firstOrdinal;
-        while (ordinal < endOrdinal) {
-            Submission submission = index.getSubmission(ordinal);
-            List<Receipt> acceptances = segments.readSegment(submission.segmentNumber()).getReceiptsList().stream()
-                    .filter(Receipt::getSubmitted)
-                    .toList();
-            for (long end = Math.min(endOrdinal, submission.firstOrdinal() + acceptances.size());
-                    ordinal < end;
-                    ordinal++) {
-                if (!visitor.visitEntry(ordinal, acceptances.get((int) (ordinal - submission.firstOrdinal())))) {
-                    return;
-                }
+        visitEntries(LongStream.range(firstOrdinal, endOrdinal), visitor);
+    }
+
+    /** Visits the entries with the ascending {@code ordinals}, which must be in the log, and reads only their segments. */
+    void visitEntries(LongStream ordinals, EntryVisitor visitor) throws IOException {
+        long firstOrdinal = 0;
+        List<Receipt> acceptances = List.of();
+        for (PrimitiveIterator.OfLong iterator = ordinals.iterator(); iterator.hasNext(); ) {
+            long ordinal = iterator.nextLong();
+            if (ordinal >= firstOrdinal + acceptances.size()) {
+                Submission submission = index.getSubmission(ordinal);
+                firstOrdinal = submission.firstOrdinal();
+                acceptances = segments.readSegment(submission.segmentNumber()).getReceiptsList().stream()
+                        .filter(Receipt::getSubmitted)
+                        .toList();
+            }
+            if (!visitor.visitEntry(ordinal, acceptances.get((int) (ordinal - firstOrdinal)))) {
+                return;
             }
         }
     }

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,14 +35,14 @@ final class RailWorker {
             FileSender.Settings files,
             long reportIntervalMs,
             long acknowledgementTimeoutMs,
-            List<String> ignoredNames,
+            IgnoredReports ignoredReports,
             List<String> rejectionCodes) {
         static Settings parseOptions(RailOptions options) {
             return new Settings(
                     FileSender.Settings.parseOptions(options),
                     options.getNumber(Name.REPORT_INTERVAL_MS, 100, MAX_DURATION_MS),
                     options.getNumber(Name.ACKNOWLEDGEMENT_TIMEOUT_MS, 1_000, MAX_DURATION_MS),
-                    options.getList(Name.IGNORED_REPORTS),
+                    IgnoredReports.parseOptions(options),
                     options.getList(Name.REJECTION_CODES));
         }
     }
@@ -49,15 +50,16 @@ final class RailWorker {
     private final Rail rail;
     private final Settings settings;
     private final FileSender sender;
+    private final ReportCollector collector;
     private final ReportImporter importer;
     private final Backoff backoff = new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
     private long nextAttemptAtMs = Long.MIN_VALUE;
-    private long nextImportAtMs = Long.MIN_VALUE;
+    private long nextCollectionAtMs = Long.MIN_VALUE;
     private volatile String failure = "";
     private volatile List<Problem> problems = List.of();
 
-    /** The end of the last import that has used every report whole. It is reset when an exchange fails. */
-    private volatile long wholeImportAtMs = Long.MIN_VALUE;
+    /** The log has every report that the bank had at this time. It is reset when an exchange fails. */
+    private volatile long collectedAtMs = Long.MIN_VALUE;
 
     /** The cut-off of the oldest unsent entry. The loop compares it, because a step may block for long. */
     private volatile long dueAtMs = Long.MAX_VALUE;
@@ -66,7 +68,8 @@ final class RailWorker {
         this.rail = rail;
         this.settings = settings;
         sender = new FileSender(rail, settings.files(), temporaryFile);
-        importer = new ReportImporter(rail, settings.ignoredNames(), settings.rejectionCodes());
+        collector = new ReportCollector(rail);
+        importer = new ReportImporter(rail, collector, settings.ignoredReports(), settings.rejectionCodes());
     }
 
     /** Does all work that is due. It throws only if the archive is unusable. */
@@ -79,7 +82,7 @@ final class RailWorker {
                 exchangeFiles(mayLead && sender.isFileDue(state));
             } catch (IOException | RuntimeException e) {
                 LOG.warn("The exchange of files with the bank failed, and will be repeated: {}", e.toString());
-                wholeImportAtMs = Long.MIN_VALUE;
+                collectedAtMs = Long.MIN_VALUE;
                 failure = Objects.requireNonNullElse(e.getMessage(), e.toString());
                 nextAttemptAtMs = rail.environment().getMonotonicMs() + backoff.increaseDelayMs();
                 rail.bank().disconnect();
@@ -90,28 +93,48 @@ final class RailWorker {
     }
 
     private void exchangeFiles(boolean sendsFiles) throws IOException {
-        boolean importsReports = rail.environment().getMonotonicMs() >= nextImportAtMs;
-        if (!sendsFiles && !importsReports) {
-            return;
-        }
-        rail.bank().checkConnection();
-        if (sendsFiles && rail.lease().acquire(sender::isFileDue)) {
-            // A report that is older than a delayed release must be seen as such.
-            if (rail.log().getIndex().getState().getIsOpenFileStaged() && !importer.importReports(() -> true)) {
-                return;
+        try {
+            if (sendsFiles) {
+                sendFiles();
             }
-            sender.sendDueFiles();
+        } catch (IOException e) {
+            // A file that cannot be sent must not stop the reports about the earlier ones.
+            rail.bank().disconnect();
+            try {
+                importReports(() -> true);
+            } catch (IOException other) {
+                e.addSuppressed(other);
+            }
+            throw e;
         }
         // A file that has become due goes before the remaining reports.
-        if (importsReports
-                && importer.importReports(() ->
-                        sendsFiles || !sender.isFileDue(rail.log().getIndex().getState()))) {
-            nextImportAtMs = rail.environment().getMonotonicMs() + settings.reportIntervalMs();
-            wholeImportAtMs =
-                    importer.getProblems().isEmpty() ? rail.environment().getMonotonicMs() : Long.MIN_VALUE;
-        }
+        importReports(() -> {
+            RailState state = rail.log().getIndex().getState();
+            return sendsFiles || !sender.isFileDue(state) || !rail.lease().isAvailable(state);
+        });
         failure = "";
         backoff.resetDelay();
+    }
+
+    private void sendFiles() throws IOException {
+        rail.bank().checkConnection();
+        if (rail.lease().acquire(sender::isFileDue)) {
+            // A report that is older than a file's release must be recorded as such.
+            sender.sendDueFiles(collector::listReports);
+        }
+    }
+
+    private void importReports(BooleanSupplier mayContinue) throws IOException {
+        long startMs = rail.environment().getMonotonicMs();
+        if (startMs >= nextCollectionAtMs || !failure.isEmpty()) {
+            rail.lease().releaseIfHeld();
+            rail.bank().checkConnection();
+            if (collector.collectReports(mayContinue)) {
+                nextCollectionAtMs = startMs + settings.reportIntervalMs();
+                collectedAtMs = startMs;
+            }
+        }
+        importer.importReports(mayContinue);
     }
 
     private List<Problem> describeProblems() {
@@ -119,7 +142,7 @@ final class RailWorker {
         long sentBeforeMs = rail.environment().getWallClockMs() - settings.acknowledgementTimeoutMs();
         List<String> files = rail.log().getIndex().listUnacknowledgedFiles().stream()
                 .filter(file -> file.getSentAtMs() <= sentBeforeMs
-                        && !settings.ignoredNames().contains(file.getName()))
+                        && !settings.ignoredReports().hasName(file.getName()))
                 .map(file -> file.getName() + ": "
                         + (file.getProblem().isEmpty() ? "no acknowledgement has arrived" : file.getProblem()))
                 .toList();
@@ -131,14 +154,15 @@ final class RailWorker {
                             "The bank has not accepted %d files. %s.".formatted(files.size(), joinFirst(files)),
                             "Ask the bank about each, and never upload one again. Its payouts stay submitted until a report settles or rejects them."));
         }
-        if (!importer.getProblems().isEmpty()) {
+        List<String> reports = importer.listProblems();
+        if (!reports.isEmpty()) {
             found.add(
                     new Problem(
                             "bank_report_unusable",
                             Severity.CRITICAL,
                             "%d reports of the bank were not imported whole. %s."
-                                    .formatted(importer.getProblems().size(), joinFirst(importer.getProblems())),
-                            "It may have returns or dishonors, so read it, and have the bank correct it. Only then delete it, or add its name to provider.options.ignored_reports, because either releases the waiting replacements."));
+                                    .formatted(reports.size(), joinFirst(reports)),
+                            "It may have returns or dishonors, so replacements wait. Have the bank deliver it whole under the same name. If nothing of it is missing from other reports, add REPORT_ID=REASON to provider.options.ignored_reports."));
         }
         return found;
     }
@@ -147,10 +171,9 @@ final class RailWorker {
         return descriptions.stream().limit(MAX_NAMED_PROBLEMS).collect(Collectors.joining("; "));
     }
 
-    /** Returns whether the log has all that the bank had reported about one report interval ago. Any thread may call it. */
+    /** Returns whether the log has listed every report that the bank had about one report interval ago. Any thread may call it. */
     boolean areReportsCurrent() {
-        return wholeImportAtMs
-                >= rail.environment().getMonotonicMs() - settings.reportIntervalMs() - MAX_IMPORT_DELAY_MS;
+        return collectedAtMs >= rail.environment().getMonotonicMs() - settings.reportIntervalMs() - MAX_IMPORT_DELAY_MS;
     }
 
     /** It does not block, and any thread may call it. */

@@ -1,16 +1,18 @@
 package dev.payoutdb.server.gateway.nacha;
 
-import org.jspecify.annotations.Nullable;
-
 /** A report of the bank is malformed, or contradicts the files that were sent. */
 final class ReportException extends Exception {
     private static final long serialVersionUID = 1;
 
-    ReportException(long lineNumber, String reason) {
-        this(lineNumber, reason, null);
+    ReportException(String reason) {
+        super(reason);
     }
 
-    ReportException(long lineNumber, String reason, @Nullable Exception cause) {
+    ReportException(long lineNumber, String reason) {
+        this("line %d: %s".formatted(lineNumber, reason));
+    }
+
+    ReportException(long lineNumber, String reason, Exception cause) {
         super("line %d: %s".formatted(lineNumber, reason), cause);
     }
 }

@@ -1,170 +1,235 @@
 package dev.payoutdb.server.gateway.nacha;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
-import com.google.common.hash.Hashing;
-import com.google.common.io.ByteSource;
-import com.google.common.primitives.Bytes;
-import dev.payoutdb.core.proto.RailFile;
 import dev.payoutdb.core.proto.RailReport;
 import dev.payoutdb.core.proto.RailSegment;
-import dev.payoutdb.core.proto.RailState;
-import dev.payoutdb.server.gateway.nacha.BankServer.Report;
+import dev.payoutdb.core.proto.Receipt;
+import dev.payoutdb.core.proto.ReportDelivery;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Appends the results in the bank's reports to the log. A report that cannot be used is named and skipped, and blocks no other. */
+/**
+ * Appends the results in the archived reports to the log, each content once. A delivery that cannot be used whole blocks no other. It
+ * stays open until a whole one replaces it, or an operator dismisses it. See journal/bank-reports.md.
+ */
 final class ReportImporter {
     private static final Logger LOG = LoggerFactory.getLogger(ReportImporter.class);
-    private static final long MAX_REPORT_BYTES = 64 << 20;
     private static final int SEGMENT_RECEIPT_COUNT = 10_000;
 
-    /** A report is checked again after another was imported, because it may have overtaken a rejection. An unreadable one has the count -1. */
-    private record Refusal(String cause, long importedReportCount) {}
+    /** An acknowledgement is checked again after another was imported, because it may have overtaken a rejection. */
+    private record Refusal(String cause, long acknowledgementCount) {}
 
     private final Rail rail;
-    private final List<String> ignoredNames;
+    private final ReportStore store;
+    private final ReportRegistry registry;
+    private final ReportCollector collector;
+    private final LegacyImports legacyImports;
+    private final IgnoredReports ignoredReports;
     private final List<String> rejectionCodes;
-    private final Map<Report, Refusal> refusals = new HashMap<>();
-    private List<String> problems = List.of();
+    private final Map<String, Refusal> refusalsById = new HashMap<>();
 
-    ReportImporter(Rail rail, List<String> ignoredNames, List<String> rejectionCodes) {
-        this.rejectionCodes = rejectionCodes;
+    /** By the ID of an open delivery: the last content that was found not to replace it. */
+    private final Map<String, String> comparedHashesById = new HashMap<>();
+
+    ReportImporter(Rail rail, ReportCollector collector, IgnoredReports ignoredReports, List<String> rejectionCodes) {
         this.rail = rail;
-        this.ignoredNames = ignoredNames;
+        this.collector = collector;
+        this.ignoredReports = ignoredReports;
+        this.rejectionCodes = rejectionCodes;
+        store = new ReportStore(rail);
+        registry = store.getRegistry();
+        legacyImports = new LegacyImports(rail, collector, ignoredReports, rejectionCodes);
     }
 
-    /** Describes each report that was not imported whole, as of the last {@link #importReports}. */
-    List<String> getProblems() {
-        return problems;
-    }
-
-    /** Imports the new reports, oldest first, for as long as {@code mayContinue}. Returns whether it has dealt with all. */
-    boolean importReports(BooleanSupplier mayContinue) throws IOException {
-        List<Report> reports = rail.bank().listReports().stream()
-                .filter(report -> !ignoredNames.contains(report.name()))
-                .sorted(Comparator.comparingLong(Report::modifiedAtMs).thenComparing(Report::name))
+    /** Describes each open delivery that only the bank or an operator can close, newest first. */
+    List<String> listProblems() {
+        return registry.listOpenDeliveries().reversed().stream()
+                .flatMap(delivery -> findCause(delivery)
+                        .map(cause -> "%s: %s (%sreport_id=%s)"
+                                .formatted(
+                                        delivery.getName(),
+                                        cause,
+                                        ReportContent.isTemporaryName(delivery.getName())
+                                                ? "its name is that of a hidden or temporary file, "
+                                                : "",
+                                        delivery.getId()))
+                        .stream())
                 .toList();
-        // Each listed report concerns files that the log had before.
-        rail.log().catchUp();
-        refusals.keySet().retainAll(Set.copyOf(reports));
-        List<String> found = new ArrayList<>();
-        for (Report report : reports) {
-            if (isDue(report) && !(mayContinue.getAsBoolean() && importReport(report))) {
-                return false;
-            }
-            findImported(report)
-                    .map(RailReport::getWarning)
-                    .or(() -> Optional.ofNullable(refusals.get(report)).map(Refusal::cause))
-                    .filter(cause -> !cause.isEmpty())
-                    .ifPresent(cause -> found.add(report.name() + ": " + cause));
+    }
+
+    private Optional<String> findCause(ReportDelivery delivery) {
+        if (delivery.getContentHash().isEmpty()) {
+            return collector.findDownloadError(delivery);
         }
-        problems = found;
-        return true;
+        return delivery.getWarning().isEmpty()
+                ? Optional.ofNullable(refusalsById.get(delivery.getId())).map(Refusal::cause)
+                : Optional.of(delivery.getWarning());
     }
 
-    private boolean isDue(Report report) {
-        Refusal refusal = refusals.get(report);
-        return findImported(report).isEmpty()
-                && (refusal == null || refusal.importedReportCount() != getImportedReportCount());
+    /** Imports or closes the open deliveries, oldest first, for as long as {@code mayContinue}. */
+    void importReports(BooleanSupplier mayContinue) throws IOException {
+        if (!legacyImports.adoptImports(mayContinue)) {
+            return;
+        }
+        long acknowledgementCount;
+        do {
+            acknowledgementCount = registry.getAcknowledgementCount();
+            for (ReportDelivery delivery : registry.listOpenDeliveries()) {
+                if (!mayContinue.getAsBoolean() || !processDelivery(delivery)) {
+                    return;
+                }
+            }
+        } while (acknowledgementCount != registry.getAcknowledgementCount());
+        List<ReportDelivery> deliveries = registry.listOpenDeliveries();
+        Set<String> openIds = deliveries.stream().map(ReportDelivery::getId).collect(Collectors.toSet());
+        refusalsById.keySet().retainAll(openIds);
+        comparedHashesById.keySet().retainAll(openIds);
+        for (ReportDelivery delivery : deliveries) {
+            if (findCause(delivery).isPresent()) {
+                closeIfObsolete(delivery);
+            }
+        }
     }
 
-    private long getImportedReportCount() {
-        return rail.log().getIndex().getState().getImportedReportCount();
-    }
-
-    private Optional<RailReport> findImported(Report report) {
-        return rail.log().getIndex().findReport(computeId(report));
-    }
-
-    private static String computeId(Report report) {
-        return Hashing.sha256()
-                .hashString(
-                        "%d/%d/%s".formatted(report.sizeBytes(), report.modifiedAtMs(), report.name()),
-                        StandardCharsets.UTF_8)
-                .toString();
-    }
-
-    /** Returns false if another worker has the lease. */
-    private boolean importReport(Report report) throws IOException {
+    /** Returns false if another worker has the lease or has come first. */
+    private boolean processDelivery(ReportDelivery delivery) throws IOException {
+        Optional<String> reason = ignoredReports.findDismissalReason(delivery.getId());
+        if (reason.isPresent()) {
+            store.closeDelivery(delivery, "an operator has dismissed it: " + reason.get());
+            return true;
+        }
+        if (delivery.getContentHash().isEmpty() || !delivery.getWarning().isEmpty()) {
+            return true;
+        }
+        if (registry.isImported(delivery.getContentHash())) {
+            store.closeDelivery(delivery, "its content was imported before");
+            return true;
+        }
+        long acknowledgementCount = registry.getAcknowledgementCount();
+        Refusal refusal = refusalsById.get(delivery.getId());
+        if (refusal != null
+                && (refusal.acknowledgementCount() == acknowledgementCount
+                        || !ReportContent.isAcknowledgementName(delivery.getName()))) {
+            return true;
+        }
         if (!rail.lease().isAvailable(rail.log().catchUp())) {
             return false;
         }
-        long importedReportCount = getImportedReportCount();
-        byte[] content;
-        ParsedReport parsed;
         try {
-            content = readReport(report);
-            recordPrematureReport(content);
-            parsed = Ascii.toLowerCase(report.name()).endsWith(".csv")
-                    ? new AcknowledgementReport(AcknowledgementLine.parseReport(content, rejectionCodes), rail)
-                    : new ReturnReport(content, rail.log());
+            return registry.isOpenAndUnchanged(delivery) && importContent(delivery, store.readContent(delivery));
         } catch (ReportException e) {
-            if (refusals.put(
-                            report,
-                            new Refusal(
-                                    Strings.nullToEmpty(e.getMessage()),
-                                    e.getCause() instanceof IOException ? -1 : importedReportCount))
-                    == null) {
-                LOG.warn("Skipped the bank's report={}: {}", report.name(), e.getMessage());
+            refusalsById.put(delivery.getId(), new Refusal(Strings.nullToEmpty(e.getMessage()), acknowledgementCount));
+            if (refusal == null) {
+                LOG.warn(
+                        "Cannot use the bank's report={} with report_id={} and content_hash={}: {}",
+                        delivery.getName(),
+                        delivery.getId(),
+                        delivery.getContentHash(),
+                        e.getMessage());
             }
             return true;
         }
-        if (!rail.lease().acquire(_ -> findImported(report).isEmpty())) {
-            return findImported(report).isPresent();
+    }
+
+    private boolean importContent(ReportDelivery delivery, ReportContent content) throws IOException, ReportException {
+        String name = delivery.getName();
+        if (content.isPdfDocument(name)) {
+            store.closeDelivery(delivery, "it is a PDF document");
+            return true;
         }
-        String id = computeId(report);
-        rail.archive().createObject("report-" + id, rail.lease().renewWhileReading(ByteSource.wrap(content)));
-        RailSegment.Builder segment = RailSegment.newBuilder();
-        RailReport.Builder imported = parsed.createReceipts(receipt -> {
-            if (segment.addReceipts(receipt).getReceiptsCount() == SEGMENT_RECEIPT_COUNT) {
-                rail.lease().appendSegment(segment);
-                segment.clear();
+        if (ignoredReports.hasName(name)) {
+            if (content.mayBeReport(name, rail.log().getReferences())) {
+                throw new ReportException(
+                        "it may be a report, and options.ignored_reports has its name. Remove that name to import it");
+            }
+            store.closeDelivery(delivery, "it is no report, and options.ignored_reports has its name");
+            return true;
+        }
+        ParsedReport parsed = parseContent(delivery, content);
+        // The results depend on the statements of all earlier acknowledgements, which the lease keeps unchanged.
+        if (!rail.lease()
+                .acquire(_ -> registry.isOpenAndUnchanged(delivery)
+                        && !registry.isImported(content.getHash())
+                        && registry.listLegacyImports().isEmpty())) {
+            return false;
+        }
+        List<Receipt> receipts = new ArrayList<>();
+        RailReport.Builder event = parsed.createReceipts(entryReceipts -> {
+            receipts.addAll(entryReceipts);
+            if (receipts.size() >= SEGMENT_RECEIPT_COUNT) {
+                rail.lease().appendSegment(RailSegment.newBuilder().addAllReceipts(receipts));
+                receipts.clear();
             }
             rail.lease().renewIfDue();
         });
-        rail.lease().appendSegment(segment.setImportedReport(imported.setId(id).setName(report.name())));
-        LOG.info("Imported the bank's report={}", report.name());
+        boolean isWhole = event.getWarning().isEmpty();
+        event.setImportedHash(parsed.hasPrematureLines() ? "" : content.getHash())
+                .setIsWhole(isWhole)
+                .addDeliveries(delivery.toBuilder()
+                        .setWarning(event.getWarning())
+                        .setClosure(isWhole ? "it is imported" : ""));
+        if (!store.finishDelivery(delivery, event, receipts, rail.lease()::isHeld)) {
+            return false;
+        }
+        LOG.info(
+                "Imported the bank's report={} with report_id={} and content_hash={}",
+                name,
+                delivery.getId(),
+                content.getHash());
         return true;
     }
 
-    /**
-     * Records that {@code content} names a file which the bank does not have yet, even if the report is malformed. Its lines can
-     * return in a corrected, extended or copied report, and nothing then tells them from the bank's own.
-     */
-    private void recordPrematureReport(byte[] content) throws IOException {
-        RailState state = rail.log().getIndex().getState();
-        RailFile file = state.getOpenFile();
-        if (state.hasOpenFile()
-                && !rail.log().getIndex().wasReportedPrematurely(file)
-                && Bytes.indexOf(content, file.getName().getBytes(StandardCharsets.US_ASCII)) >= 0
-                && (!state.getIsOpenFileStaged() || rail.bank().hasStagedFile(file.getName()))) {
-            Optional<RailSegment> _ = rail.log()
-                    .appendSegment(
-                            _ -> Optional.of(RailSegment.newBuilder().setPrematurelyReportedFile(file.getNumber())));
+    private ParsedReport parseContent(ReportDelivery delivery, ReportContent content)
+            throws IOException, ReportException {
+        Optional<String> format = content.findOtherFormat();
+        if (format.isPresent()) {
+            throw new ReportException(1, "the file is %s, and neither NACHA nor CSV".formatted(format.get()));
+        }
+        return ReportContent.isAcknowledgementName(delivery.getName())
+                ? new AcknowledgementReport(
+                        AcknowledgementReader.readLines(content, rejectionCodes), delivery.getFirstUnsentFile(), rail)
+                : new ReturnReport(content, rail.log());
+    }
+
+    private void closeIfObsolete(ReportDelivery delivery) throws IOException {
+        String name = delivery.getName();
+        if ((name.endsWith("/") || ReportContent.isTemporaryName(name))
+                && delivery.getWarning().isEmpty()
+                && collector.hasVanished(delivery)) {
+            store.closeDelivery(
+                    delivery, "it was a temporary file or an unreadable directory, and is no longer listed");
+            return;
+        }
+        ReportDelivery last = registry.findLastDelivery(name).orElseThrow();
+        String hash = last.getContentHash();
+        if (registry.isImportedWhole(hash) && !hash.equals(comparedHashesById.get(delivery.getId()))) {
+            if (isReplacedBy(delivery, last)) {
+                store.closeDelivery(delivery, "report_id=%s replaces it".formatted(last.getId()));
+            } else {
+                comparedHashesById.put(delivery.getId(), hash);
+            }
         }
     }
 
-    private byte[] readReport(Report report) throws IOException, ReportException {
-        if (report.sizeBytes() > MAX_REPORT_BYTES) {
-            throw new ReportException(1, "the report has more than %d bytes".formatted(MAX_REPORT_BYTES));
+    /** A bank may use one name every day, so a later report replaces an earlier one only if it lacks nothing that is known of that. */
+    private boolean isReplacedBy(ReportDelivery earlier, ReportDelivery later) throws IOException {
+        if (earlier.getContentHash().isEmpty()) {
+            return later.getSizeBytes() >= earlier.getSizeBytes();
         }
         try {
-            return rail.bank().readReport(report);
-        } catch (IOException e) {
-            // Only a server that still answers shows that the fault is this report's.
-            rail.bank().checkConnection();
-            throw new ReportException(1, "the report cannot be read: " + e.getMessage(), e);
+            return store.readContent(later)
+                    .hasSubjectsOf(store.readContent(earlier), rail.log().getReferences());
+        } catch (ReportException _) {
+            return false;
         }
     }
 }

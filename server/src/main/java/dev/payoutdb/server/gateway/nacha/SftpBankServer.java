@@ -20,6 +20,7 @@ import java.security.PublicKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,7 @@ final class SftpBankServer implements BankServer {
     private static final int DEFAULT_PORT = 22;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final int MAX_REPORT_COUNT = 100_000;
+    private static final int MAX_DIRECTORY_DEPTH = 5;
 
     private final URI url;
     private final String user;
@@ -245,12 +247,25 @@ final class SftpBankServer implements BankServer {
     @Override
     public List<Report> listReports() throws IOException {
         List<Report> reports = new ArrayList<>();
+        listDirectory("", reports, new HashSet<>());
+        return reports;
+    }
+
+    /** {@code skippedPaths} are the canonical paths of the directories that a link must not lead into again. */
+    private void listDirectory(String prefix, List<Report> reports, Set<String> skippedPaths) throws IOException {
+        List<String> subdirectories = new ArrayList<>();
         try {
-            for (SftpClient.DirEntry entry : connect().readDir(outboundDirectory)) {
-                SftpClient.Attributes attributes = entry.getAttributes();
-                if (attributes.isRegularFile() && !entry.getFilename().startsWith(".")) {
+            for (SftpClient.DirEntry entry : connect().readDir(outboundDirectory + prefix)) {
+                if (entry.getFilename().equals(".") || entry.getFilename().equals("..")) {
+                    continue;
+                }
+                String name = prefix + entry.getFilename();
+                SftpClient.Attributes attributes = followLink(name, entry.getAttributes());
+                if (attributes.isDirectory()) {
+                    subdirectories.add(name + "/");
+                } else {
                     reports.add(new Report(
-                            entry.getFilename(),
+                            name,
                             attributes.getSize(),
                             attributes.getModifyTime() == null
                                     ? 0
@@ -262,16 +277,49 @@ final class SftpBankServer implements BankServer {
                 }
             }
         } catch (UncheckedIOException e) {
-            throw new IOException("Cannot list %s: %s".formatted(outboundDirectory, e.getMessage()), e);
+            if (prefix.isEmpty() || !(e.getCause() instanceof SftpException)) {
+                throw new IOException("Cannot list %s%s: %s".formatted(outboundDirectory, prefix, e.getMessage()), e);
+            }
+            reports.add(new Report(prefix, 0, 0));
         }
-        return reports;
+        if (!subdirectories.isEmpty() && skippedPaths.isEmpty()) {
+            for (String directory : List.of(outboundDirectory, stagingDirectory, inboundDirectory)) {
+                skippedPaths.add(connect().canonicalPath(directory));
+            }
+        }
+        for (String subdirectory : subdirectories) {
+            if (CharMatcher.is('/').countIn(subdirectory) > MAX_DIRECTORY_DEPTH) {
+                reports.add(new Report(subdirectory, 0, 0));
+            } else if (skippedPaths.add(connect().canonicalPath(outboundDirectory + subdirectory))) {
+                listDirectory(subdirectory, reports, skippedPaths);
+            }
+        }
+    }
+
+    /** Returns the attributes of a link's target, or its own if the server cannot follow it. */
+    private SftpClient.Attributes followLink(String name, SftpClient.Attributes attributes) throws IOException {
+        try {
+            return attributes.isSymbolicLink() ? connect().stat(outboundDirectory + name) : attributes;
+        } catch (SftpException _) {
+            return attributes;
+        }
     }
 
     @Override
     public byte[] readReport(Report report) throws IOException {
-        try (InputStream input = connect().read(outboundDirectory + report.name())) {
-            return input.readNBytes(Math.toIntExact(report.sizeBytes()));
+        if (report.name().endsWith("/")) {
+            throw new IOException("it is a directory that cannot be listed, or is more than %d levels deep"
+                    .formatted(MAX_DIRECTORY_DEPTH));
         }
+        if (report.sizeBytes() <= MAX_REPORT_BYTES) {
+            try (InputStream input = connect().read(outboundDirectory + report.name())) {
+                byte[] content = input.readNBytes(MAX_REPORT_BYTES + 1);
+                if (content.length <= MAX_REPORT_BYTES) {
+                    return content;
+                }
+            }
+        }
+        throw new IOException("it has more than %d bytes".formatted(MAX_REPORT_BYTES));
     }
 
     @Override

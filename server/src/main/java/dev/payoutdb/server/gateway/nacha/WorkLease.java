@@ -44,7 +44,7 @@ final class WorkLease {
                 || environment.getMonotonicMs() - observedAtMs >= TIMEOUT_MS;
     }
 
-    private boolean isHeld(RailState state) {
+    boolean isHeld(RailState state) {
         return state.getLeaseHolder().equals(workerId);
     }
 
@@ -84,13 +84,21 @@ final class WorkLease {
 
             @Override
             public InputStream openStream() throws IOException {
-                return new FilterInputStream(content.openStream()) {
-                    @Override
-                    public int read(byte[] buffer, int offset, int length) throws IOException {
-                        renewIfDue();
-                        return super.read(buffer, offset, length);
-                    }
-                };
+                return renewWhileReading(content.openStream());
+            }
+        };
+    }
+
+    /** Returns {@code input}, whose reads renew the lease if this worker holds it. */
+    InputStream renewWhileReading(InputStream input) {
+        boolean wasHeld = isHeld(log.getIndex().getState());
+        return new FilterInputStream(input) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                if (wasHeld) {
+                    renewIfDue();
+                }
+                return super.read(buffer, offset, length);
             }
         };
     }

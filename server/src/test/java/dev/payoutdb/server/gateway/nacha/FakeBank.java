@@ -34,14 +34,39 @@ final class FakeBank {
     private long modificationCount;
     boolean refusesRenames;
     boolean isUnreachable;
+    boolean deletesDownloadedReports;
+    boolean keepsModificationTime;
+
+    /** Runs once, during the next download of a report. */
+    FaultPoint.Operation<?> onDownload = () -> true;
 
     void addReport(String name, String content) {
         addReport(name, content.getBytes(StandardCharsets.UTF_8));
     }
 
     void addReport(String name, byte[] content) {
+        deleteReport(name);
+        modificationCount += keepsModificationTime ? 0 : 1;
+        reports.put(new BankServer.Report(name, content.length, modificationCount), content);
+    }
+
+    void deleteReport(String name) {
         reports.keySet().removeIf(report -> report.name().equals(name));
-        reports.put(new BankServer.Report(name, content.length, ++modificationCount), content);
+    }
+
+    private byte[] downloadReport(String name) throws IOException {
+        byte[] content = reports.entrySet().stream()
+                .filter(entry -> entry.getKey().name().equals(name))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElseThrow(() -> new IOException("No such file"));
+        if (deletesDownloadedReports) {
+            deleteReport(name);
+        }
+        FaultPoint.Operation<?> operation = onDownload;
+        onDownload = () -> true;
+        Object _ = operation.run();
+        return content;
     }
 
     /** Checks every control record of the file. */
@@ -115,6 +140,18 @@ final class FakeBank {
                 + "091000010000001\n";
     }
 
+    /** Returns a file with one batch of {@code records}, and with their control records. */
+    static String formatFile(String records) {
+        long recordCount = records.lines().count();
+        long sumMinor = records.lines()
+                .filter(text -> text.startsWith("6"))
+                .mapToLong(text -> Long.parseLong(text.substring(29, 39)))
+                .sum();
+        String sums = "%022d%012d".formatted(0, sumMinor);
+        return "%-94s\n%-87s0000001\n%s8220%06d%-77s0000001\n9000001000001%08d%-73s\n"
+                .formatted("101 021000021", "5220PAYROLL", records, recordCount, sums, recordCount, sums);
+    }
+
     BankServer connect(FaultPoint faults) {
         return new BankServer() {
             @Override
@@ -166,7 +203,7 @@ final class FakeBank {
 
             @Override
             public byte[] readReport(Report report) throws IOException {
-                return faults.runOperation(() -> reports.get(report));
+                return faults.runOperation(() -> downloadReport(report.name()));
             }
 
             @Override

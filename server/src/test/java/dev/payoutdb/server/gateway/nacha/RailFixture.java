@@ -36,17 +36,20 @@ final class RailFixture implements RailEnvironment {
     final FakeBank bank = new FakeBank();
     private final SplittableRandom random;
     private final Path directory;
-    private final RailOptions options;
+    private final Map<String, String> optionValues = new HashMap<>(OPTIONS);
     private long elapsedMs;
     private int payoutCount;
 
     RailFixture(long seed, Path directory, Map<String, String> furtherOptions) throws IOException {
         random = new SplittableRandom(seed);
         this.directory = directory;
-        Map<String, String> values = new HashMap<>(OPTIONS);
-        values.putAll(furtherOptions);
-        options = new RailOptions(values);
+        optionValues.putAll(furtherOptions);
         openSegments().initializeLog("sftp://bank", this);
+    }
+
+    /** It applies to the gateways that start later. */
+    void setOption(String name, String value) {
+        optionValues.put(name, value);
     }
 
     private SegmentStore openSegments() {
@@ -65,7 +68,7 @@ final class RailFixture implements RailEnvironment {
                 log,
                 new RailWorker(
                         rail,
-                        RailWorker.Settings.parseOptions(options),
+                        RailWorker.Settings.parseOptions(new RailOptions(optionValues)),
                         directory.resolve(Long.toHexString(drawNonce()))),
                 rows);
     }

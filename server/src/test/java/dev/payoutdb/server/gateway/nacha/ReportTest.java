@@ -7,30 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.Receipt;
-import dev.payoutdb.server.gateway.nacha.FakeBank.Arrival;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reports about one file, whose first batch has two entries, and whose second has one. */
-class ReportTest extends RailScenario {
-    private List<Arrival> entries;
-
-    @BeforeEach
-    void sendFile() throws IOException {
-        start(Map.of("ignored_reports", "ignored.txt", "rejection_codes", "E7"));
-        submitPayouts(fixture.createPayout("acme"), fixture.createPayout("acme"), fixture.createPayout("bolt"));
-        runStepAfter(2_000);
-        entries = fixture.bank.arrivals;
-    }
-
+/** The results of single reports. */
+class ReportTest extends ReportScenario {
     static String describeReceipt(Receipt receipt) {
         if (!receipt.getInvalidReason().isEmpty()) {
             return receipt.getLacksAmount() ? "returned" : "conflict";
@@ -42,19 +29,6 @@ class ReportTest extends RailScenario {
             return "returned";
         }
         return receipt.getSubmitted() ? "submitted" : receipt.getDeclined() ? "declined" : "paid";
-    }
-
-    private List<Receipt> importReport(String name, String content) throws IOException {
-        int earlierCount = fixture.readAllReceipts().size();
-        fixture.bank.addReport(name, content);
-        runStepAfter(1_000);
-        return fixture.readAllReceipts().stream().skip(earlierCount).toList();
-    }
-
-    private List<String> importResults(String name, String content) throws IOException {
-        return importReport(name, content).stream()
-                .map(ReportTest::describeReceipt)
-                .toList();
     }
 
     @Test
@@ -127,16 +101,6 @@ class ReportTest extends RailScenario {
 
         assertThat(importResults("3.csv", formatAcknowledgement(entries, "settled", "", "", "")))
                 .containsExactly("paid", "paid", "conflict");
-    }
-
-    private boolean confirmsFirstResult() throws IOException {
-        return gateway
-                .log()
-                .lookUpResults(
-                        List.of(Employers.toStoredId("acme", "k1")),
-                        gateway.worker().areReportsCurrent())
-                .stream()
-                .noneMatch(Receipt::getIsUnconfirmed);
     }
 
     private void rejectFile() throws IOException {

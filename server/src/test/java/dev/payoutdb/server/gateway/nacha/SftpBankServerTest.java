@@ -171,6 +171,37 @@ class SftpBankServerTest {
     }
 
     @Test
+    void listsLinksSubdirectoriesAndHiddenFiles() throws IOException {
+        Path outbound = directory.resolve("outbound");
+        Files.write(directory.resolve("stored.ach"), CONTENT.read());
+        Files.write(directory.resolve("staging/payments.ach"), CONTENT.read());
+        Files.write(outbound.resolve(".hidden.ach"), CONTENT.read());
+        Files.write(Files.createDirectory(outbound.resolve("returns")).resolve("1.ach"), CONTENT.read());
+        Files.createDirectories(outbound.resolve("1/2/3/4/5/6"));
+        Files.createSymbolicLink(outbound.resolve("link.ach"), Path.of("../stored.ach"));
+        Files.createSymbolicLink(outbound.resolve("broken.ach"), Path.of("../missing.ach"));
+        Files.createSymbolicLink(outbound.resolve("returns/loop"), Path.of(".."));
+        Files.createSymbolicLink(outbound.resolve("sent"), Path.of("../staging"));
+
+        try (BankServer bank = createClient(PASSWORD, Map.of())) {
+            List<BankServer.Report> reports = bank.listReports();
+
+            assertThat(reports)
+                    .extracting(BankServer.Report::name)
+                    .containsExactlyInAnyOrder(
+                            ".hidden.ach", "returns/1.ach", "link.ach", "broken.ach", "1/2/3/4/5/6/");
+            for (BankServer.Report report : reports) {
+                if (report.name().matches("broken.ach|.*/")) {
+                    assertThatThrownBy(() -> bank.readReport(report)).isInstanceOf(IOException.class);
+                } else {
+                    assertThat(report.sizeBytes()).isEqualTo(CONTENT.size());
+                    assertThat(bank.readReport(report)).isEqualTo(CONTENT.read());
+                }
+            }
+        }
+    }
+
+    @Test
     void refusesAnotherHostKey() {
         try (BankServer bank =
                 createClient(PASSWORD, Map.of("host_key", PublicKeyEntry.toString(clientKey.getPublic())))) {
