@@ -76,7 +76,7 @@ The replacement of an unconfirmed payout stays `pending`, with the condition `re
 Failing the lookup would make an outage of the whole bank out of one report. A dishonor within the last `report_interval_ms`, or after the replacement is queued, still comes too late, and raises its conflict.
 
 On efdb3ce1, three of the tester's four cases delivered one entry. The fourth ended by deleting the unusable report, which released the replacement, and so paid twice. With the report corrected instead, the replacement was cancelled.
-Deleting or ignoring a report is the operator's statement that it has nothing of use, and the alarm now says so.
+Deleting or ignoring a report is the operator's statement that it has nothing of use, and the alarm now says so. Since 0.8.0 it is not: see [the reports of an ACH bank](bank-reports.md).
 
 ### A payment by other means
 
