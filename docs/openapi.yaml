@@ -503,7 +503,8 @@ paths:
       description: >-
         Compares every row with the file's other rows and with all admitted files. Findings give 409 `precondition_failed` with
         `pay_file_id`, `finding_count` and, if all of them can be confirmed, `confirmation`. A 409 without `finding_count` has another
-        cause, which `field` names: `row_count`, `control_total`, or `corrects` if that run's cancellation is incomplete.
+        cause, which `field` names: `row_count`, `control_total`, `corrects` if that run's cancellation is incomplete, or
+        `payouts`, `replaces` or `idempotency_key` for a row that cannot be paid.
         A refused file can be sealed again. Another credential than the one that declared the file gets 409.
       parameters:
         - $ref: '#/components/parameters/PayFileId'
