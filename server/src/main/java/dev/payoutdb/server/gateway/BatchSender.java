@@ -51,6 +51,9 @@ final class BatchSender {
     /** By this time the adapter has probed a silent provider, and is unready if it is cut off. */
     private static final long MAX_SILENCE_MS = 10_000;
 
+    /** Requests that the bank does not let begin block the submissions for this long after the last one. */
+    private static final long UNWRITTEN_BLOCK_MS = 2_000;
+
     /**
      * One submission.
      *
@@ -98,6 +101,8 @@ final class BatchSender {
     private final Deque<Long> sendTimesMs = new ArrayDeque<>();
 
     private CircuitBreaker breaker;
+    private SubmissionMeter submissions = new SubmissionMeter();
+    private long unwrittenUntilMs = Long.MIN_VALUE;
     private int queuedPayoutCount;
     private long queuedByteCount;
     private int inFlightRequestCount;
@@ -143,6 +148,23 @@ final class BatchSender {
         breaker.advanceTo(nowMs, getMaxInFlightPayouts());
     }
 
+    /** Records whether submissions hang, cannot be written, or keep the circuit open. */
+    void sampleSubmissions(long nowMs) {
+        boolean isWindowFull = !hasCapacity();
+        boolean isHanging = sendTimesMs.stream()
+                .anyMatch(sentAtMs -> (isWindowFull || submissions.followsAcceptance(sentAtMs))
+                        && nowMs >= submissions.getOverdueAtMs(sentAtMs));
+        submissions.recordSample(isHanging || breaker.isFailing() || nowMs < unwrittenUntilMs, nowMs, getMinOutageMs());
+    }
+
+    private long getMinOutageMs() {
+        return environment.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+    }
+
+    SubmissionMeter getSubmissions() {
+        return submissions;
+    }
+
     private int getMaxInFlightPayouts() {
         return (int) environment.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS);
     }
@@ -151,9 +173,10 @@ final class BatchSender {
         return breaker;
     }
 
-    /** Shares the breaker of another sender to the same bank. It is called before the first request. */
-    void setBreaker(CircuitBreaker sharedBreaker) {
-        breaker = sharedBreaker;
+    /** Shares the breaker and the results of another sender to the same bank. It is called before the first request. */
+    void continueSender(BatchSender predecessor) {
+        breaker = predecessor.breaker;
+        submissions = predecessor.submissions;
     }
 
     ReceiptMarks getMarks() {
@@ -321,7 +344,14 @@ final class BatchSender {
             sendTimesMs.removeFirstOccurrence(nowMs);
             breaker.releaseRequest(request.admission());
             requestDurations.record(environment.loop().nanoTime() - nowNanos, TimeUnit.NANOSECONDS);
-            handleResult(request, gate.close(result), gate.isPermitted());
+            SubmitResult finalResult = gate.close(result);
+            handleResult(request, finalResult, gate.isPermitted());
+            boolean isUnwritten = finalResult instanceof SubmitResult.NotWritten;
+            if (!isUnwritten) {
+                unwrittenUntilMs = Long.MIN_VALUE;
+            } else if (!gate.isWithheld()) {
+                unwrittenUntilMs = environment.loop().monotonicMillis() + UNWRITTEN_BLOCK_MS;
+            }
         });
         requestSizes.record(bodies.size());
     }
@@ -335,6 +365,7 @@ final class BatchSender {
                     answerCount++;
                     lastAnswerAtMs = environment.loop().monotonicMillis();
                     breaker.recordAnswer(request.admission());
+                    submissions.recordAcceptance(request.sentAtMs(), lastAnswerAtMs, getMinOutageMs());
                     lastAnsweredReceipt = receipts.getLast();
                     lastAnsweredSentAtMs = request.sentAtMs();
                     newestAnsweredSentAtMs = Math.max(newestAnsweredSentAtMs, request.sentAtMs());
@@ -380,6 +411,7 @@ final class BatchSender {
                 request.admission().payoutCount(),
                 reason);
         breaker.recordFailure(request.admission(), reason);
+        submissions.recordFailure(request.sentAtMs());
     }
 
     /** Requests that were in flight together fail together, and count as one. */
@@ -395,6 +427,9 @@ final class BatchSender {
      * @param contentError the reply if it may concern one payout, and otherwise empty
      */
     private void refuseBatches(Request request, boolean mayBeWritten, String contentError, String reason) {
+        if (contentError.isEmpty()) {
+            submissions.recordRefusal(environment.loop().monotonicMillis());
+        }
         if (!mayBeWritten) {
             revokeBatches(request, reason);
             return;

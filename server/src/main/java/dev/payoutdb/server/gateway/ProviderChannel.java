@@ -78,8 +78,10 @@ final class ProviderChannel {
     }
 
     BankAvailability describeAvailability() {
-        BankAvailability.Builder statement = BankAvailability.newBuilder();
-        availability.findDurationMs(environment.loop().monotonicMillis()).ifPresent(statement::setDurationMs);
+        long nowMs = environment.loop().monotonicMillis();
+        BankAvailability.Builder statement = BankAvailability.newBuilder()
+                .setSubmissions(sender.getSubmissions().createReport(nowMs));
+        availability.findDurationMs(nowMs).ifPresent(statement::setDurationMs);
         statement.setHasFailed(
                 !statement.hasDurationMs() && (proof.hasFailed() || limiter.isPaused() || !adapter.isReady()));
         adapter.findReceiptLagBoundMs().ifPresent(statement::setReceiptLagBoundMs);
@@ -87,6 +89,7 @@ final class ProviderChannel {
     }
 
     private void sampleAvailability(long nowMs) {
+        sender.sampleSubmissions(nowMs);
         if (proof.hasFailed()) {
             availability.recordFailure();
         } else if (limiter.isPaused() || proof.isThrottled() || proof.awaitsProbeAnswer()) {

@@ -85,10 +85,9 @@ final class ProviderChannels {
     private ProviderChannel openChannel(String providerId, BankProvider provider) {
         ProviderChannel channel = channelFactory.apply(providerId, provider);
         streamChannelsToBank(providerId).findFirst().ifPresent(predecessor -> {
-            CircuitBreaker breaker = predecessor.getSender().getBreaker();
             // A new token or URL is the usual remedy for failures, so the next probe need not wait.
-            breaker.cancelDelay();
-            channel.getSender().setBreaker(breaker);
+            predecessor.getSender().getBreaker().cancelDelay();
+            channel.getSender().continueSender(predecessor.getSender());
             channel.getAvailabilityMeter().copyFrom(predecessor.getAvailabilityMeter());
         });
         return channel;

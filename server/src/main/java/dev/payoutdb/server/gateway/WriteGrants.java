@@ -120,6 +120,7 @@ final class WriteGrants {
         private long timeoutAtMs;
         private boolean hasTurn;
         private boolean permitted;
+        private boolean isRequested;
 
         private Gate(List<Batch> members) {
             pulls = members.stream().map(Batch::pull).toList();
@@ -131,6 +132,7 @@ final class WriteGrants {
         public void requestPermission(Consumer<Boolean> callback) {
             if (stage == Stage.PREPARING) {
                 onDecision = callback;
+                isRequested = true;
                 advanceStage();
                 startTurns();
             }
@@ -147,6 +149,11 @@ final class WriteGrants {
         /** Returns whether the adapter may have written the payouts. */
         boolean isPermitted() {
             return permitted;
+        }
+
+        /** Returns whether the adapter has asked for the permission, and did not get it. */
+        boolean isWithheld() {
+            return isRequested && !permitted;
         }
 
         /** Ends the gate at the adapter's {@code result}, and returns the result that counts. */

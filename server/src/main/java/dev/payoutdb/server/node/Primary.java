@@ -170,7 +170,7 @@ final class Primary implements NodeRole, WitnessRetention {
                 payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther, payFiles::findRefusalWithoutRun);
         wages = new WageServer(context, scope, commitLog, writes);
         holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
-        actions = new OperatorActions(state, commitLog);
+        actions = new OperatorActions(state, commitLog, outageGuard::confirmNoDeliveries);
         adminRequests = new OpenAdminRequests(context, scope);
     }
 

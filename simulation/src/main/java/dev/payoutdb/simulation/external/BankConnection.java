@@ -68,6 +68,7 @@ final class BankConnection implements BankProvider {
                         () -> loop.runTask(() -> {
                             if (!isReady()
                                     || bank.isHanging()
+                                    || bank.cutsSubmissions()
                                     || loop.nanoTime() - deadlineNanos > 0
                                     || loop.currentTimeMillis() > deadlineWallClockMs) {
                                 world.trace().countPath("bank.not-written");
@@ -164,7 +165,8 @@ final class BankConnection implements BankProvider {
             bank.acceptRequest(payouts, holdMs, _ -> {});
             replyAfter(random.drawLogUniform(1, REQUEST_TIMEOUT_MS), onResult, new SubmitResult.Unknown("reset"));
         } else {
-            bank.acceptRequest(payouts, drawOneWayMs(), receipts -> answerRequest(receipts, onResult));
+            bank.acceptRequest(
+                    payouts, drawOneWayMs(), receipts -> bank.deliverAnswer(() -> answerRequest(receipts, onResult)));
         }
     }
 

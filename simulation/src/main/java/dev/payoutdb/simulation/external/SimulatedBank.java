@@ -90,6 +90,10 @@ public final class SimulatedBank {
     private long logRetryAfterMs;
     private long readLatencyMs;
     private long nextAnswerDelayMs;
+    private long answerDelayMs;
+    private boolean holdsAnswers;
+    private final List<Runnable> heldAnswers = new ArrayList<>();
+    private boolean cutsSubmissions;
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
 
@@ -512,8 +516,35 @@ public final class SimulatedBank {
         nextAnswerDelayMs = delayMs;
     }
 
+    /** Delays the answer to every accepted request by {@code delayMs}. */
+    public void setAnswerDelayMs(long delayMs) {
+        answerDelayMs = delayMs;
+    }
+
+    /** Answers no submission until {@link #clearFaults}, and serves reads. */
+    public void holdAnswers() {
+        holdsAnswers = true;
+    }
+
+    void deliverAnswer(Runnable answer) {
+        if (holdsAnswers) {
+            heldAnswers.add(answer);
+        } else {
+            answer.run();
+        }
+    }
+
+    /** Cuts the connection of every submission before its first byte, and serves reads. */
+    public void cutSubmissions() {
+        cutsSubmissions = true;
+    }
+
+    boolean cutsSubmissions() {
+        return cutsSubmissions;
+    }
+
     long takeAnswerDelayMs() {
-        long delayMs = nextAnswerDelayMs;
+        long delayMs = nextAnswerDelayMs + answerDelayMs;
         nextAnswerDelayMs = 0;
         return delayMs;
     }
@@ -704,6 +735,10 @@ public final class SimulatedBank {
     }
 
     public void clearFaults() {
+        cutsSubmissions = false;
+        holdsAnswers = false;
+        heldAnswers.forEach(Runnable::run);
+        heldAnswers.clear();
         throttlesSubmissions = false;
         isHanging = false;
         logRetryAfterMs = 0;

@@ -12,6 +12,7 @@ import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PromotionCause;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankCapabilities;
 import dev.payoutdb.server.gateway.BankProvider;
@@ -20,9 +21,11 @@ import dev.payoutdb.server.router.Result;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.cluster.TopologyEdits;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.external.SettlementBehavior;
 import dev.payoutdb.simulation.runtime.Packet;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.ArrayList;
 import java.util.List;
@@ -356,6 +359,64 @@ class BankLogCheckTest extends ForcedScenario {
         bank.deleteReturn(key);
 
         assertReplacementIsStopped(key, reissuePayout(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void looksUpTheReturnOfATrialPayoutAgainBeforeItsSend(boolean isDeleted) {
+        startWithoutRereading();
+        String key = returnPayment(true);
+        bank.throttleSubmissions();
+        writePayout();
+        cluster.runFor(6_000);
+        writePayout();
+        cluster.runFor(1_000);
+        bank.clearFaults();
+        String replacementKey = reissuePayout(key);
+        awaitState(replacementKey, PayoutState.UNCERTAIN);
+
+        if (isDeleted) {
+            bank.deleteReturn(key);
+            assertReplacementIsStopped(key, replacementKey);
+        } else {
+            awaitReceipts(List.of(replacementKey));
+        }
+    }
+
+    @Test
+    void datesAConfirmationByItsLookupAndNotByItsAnswer() {
+        startWithoutRereading();
+        String key = returnPayment(true);
+        bank.setReadLatencyMs(12_000);
+        String replacementKey = reissuePayout(key);
+        cluster.runFor(2 * CHECK_MS);
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+
+        bank.setReadLatencyMs(0);
+
+        awaitReceipts(List.of(replacementKey));
+    }
+
+    @Test
+    void confirmsAReturnWhileARetiredBankDoesNotAnswer() {
+        startWithoutRereading();
+        String retiredKey = returnPayment(true);
+        ProviderSpec provider = new ProviderSpec("second", List.of(), List.of("bank"));
+        cluster.getMachines()
+                .forEach(machine -> machine.setTopology(TopologyEdits.setProvider(cluster.getTopology(), provider)));
+        cluster.runFor(CHECK_MS);
+        String key = returnPayment(true);
+        PacketFilter reads = network.dropPackets(
+                packet -> packet.envelope().getReceiptRead().getProvidersList().contains("bank"));
+        String delayedKey = reissuePayout(retiredKey);
+
+        String replacementKey = reissuePayout(key);
+
+        cluster.runUntil("the replacement is sent", 2_000, () -> bank.findReceipt(replacementKey) != null);
+        assertThat(bank.findReceipt(delayedKey)).isNull();
+        reads.remove();
+        cluster.runFor(4 * CHECK_MS);
+        awaitReceipts(List.of(delayedKey));
     }
 
     @SeededTest

@@ -182,6 +182,27 @@ class BankOutageTest extends Scenario {
         assertPaidByTheManualReceipts();
     }
 
+    @Test
+    void countsAnInheritedOutageInFullAlthoughTheSuccessorIsNewAndItsClockIsBehind() {
+        startWithRareReads(SEED, LAG_BOUND_MS);
+        List<Machine> followers = cluster.getNodes(0).stream()
+                .filter(node -> !node.equals(firstPrimary))
+                .toList();
+        followers.forEach(Machine::crash);
+        runOutage(4_500);
+        awaitPromotionAfter(() -> {
+            firstPrimary.crash();
+            followers.forEach(Machine::start);
+            setFollowersClocksBack();
+        });
+        cluster.runFor(1_000);
+        payManually(LAG_BOUND_MS);
+
+        setBankConnected(true);
+
+        assertPaidByTheManualReceipts();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void countsAnInheritedOutageOfSubmissionsInFullAlthoughTheSuccessorsClockIsBehind(boolean areRefused) {

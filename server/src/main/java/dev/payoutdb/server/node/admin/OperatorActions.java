@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.AdminResult.Code;
 import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
@@ -32,15 +33,22 @@ public final class OperatorActions {
             "Paused by the sign-off of an incomplete ledger, until the lost orders are repeated";
     private static final long EPOCH_MODULUS = 10_000;
 
+    /** Ends a wait after an outage on an operator's statement, which {@code appendAction} records. Returns why it cannot. */
+    public interface WaitConfirmer {
+        Optional<String> confirmNoDeliveries(ConfigurationConfirmation confirmation, Runnable appendAction);
+    }
+
     private final ShardState state;
     private final CommitLog commitLog;
+    private final WaitConfirmer waitConfirmer;
     private final PayoutActions payoutActions;
 
     // The positions of the last pause and the last resume that this epoch has appended, or 0.
     private long pausePosition;
     private long resumePosition;
 
-    public OperatorActions(ShardState state, CommitLog commitLog) {
+    public OperatorActions(ShardState state, CommitLog commitLog, WaitConfirmer waitConfirmer) {
+        this.waitConfirmer = waitConfirmer;
         this.state = state;
         this.commitLog = commitLog;
         payoutActions = new PayoutActions(state, commitLog);
@@ -216,6 +224,13 @@ public final class OperatorActions {
     }
 
     private Supplier<AdminResult.Builder> beginConfirmation(OperatorAction action) {
+        if (action.getConfirmConfiguration().getField().equals(BankState.NO_DELIVERIES_FIELD)) {
+            // Applying it changes no row, so the previous release can follow.
+            Optional<String> mismatch =
+                    waitConfirmer.confirmNoDeliveries(action.getConfirmConfiguration(), () -> appendAction(action));
+            return () -> mismatch.map(reason -> AdminResults.create(Code.PRECONDITION_FAILED, reason))
+                    .orElseGet(AdminResult::newBuilder);
+        }
         Optional<String> refusal = BankState.concernsBank(action.getConfirmConfiguration())
                 ? BankState.explainRefusal(state, action.getConfirmConfiguration())
                 : state.getConfiguration().explainRefusal(action.getConfirmConfiguration());

@@ -2,11 +2,13 @@ package dev.payoutdb.server.node.outbox;
 
 import static dev.payoutdb.server.node.outbox.BankOutages.NEVER_MS;
 import static dev.payoutdb.server.node.outbox.OutageTimes.ABSENT_MS;
-import static java.util.Objects.requireNonNull;
 
 import dev.payoutdb.core.proto.BankAvailability;
 import dev.payoutdb.core.proto.BankUpdate;
+import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OutageSigns;
+import dev.payoutdb.core.proto.OutageWait;
 import dev.payoutdb.core.proto.ReceiptPage;
 import dev.payoutdb.core.proto.Severity;
 import dev.payoutdb.core.proto.StoredBank;
@@ -19,11 +21,12 @@ import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.protocol.HiddenPauseClock;
 import dev.payoutdb.server.protocol.Scope;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the payouts that were pending during an outage of the bank or a pause of the outbox, until the bank's log has been read past the
+ * Holds the wages that existed during an outage of the bank or a pause of the outbox, until the bank's log has been read past the
  * lag bound. An outage that the gateways' periods or the submissions show also stops later payouts, but only for one lag bound, so that a bank that flaps
  * still gets them. An unread outage is committed, so that a later primary waits too. See journal/bank-outages.md.
  */
@@ -42,12 +45,13 @@ public final class OutageGuard {
     private static final long MIN_HIDDEN_PAUSE_MS = 1_000;
     private static final long REPORT_DELAY_MS = 5_000;
 
-    /** Each method returns whether the state has what the bank's log showed at the monotonic {@code untilMs}, and otherwise starts a read. */
+    /** Starts the reads that bring into the state what the log of {@code provider} showed at the monotonic {@code untilMs}. */
     public interface LogReader {
-        boolean requestOwnCoverage(long untilMs);
+        /** Returns whether this shard has read it. */
+        boolean requestOwnCoverage(String provider, long untilMs);
 
-        /** Also covers the receipts that only another shard can attribute to this one. */
-        boolean requestClusterCoverage(long untilMs);
+        /** Returns the other shards that have not read it, and so may still attribute a receipt to this one. */
+        Set<Integer> requestPeerCoverage(String provider, long untilMs);
     }
 
     private final ShardContext context;
@@ -58,14 +62,31 @@ public final class OutageGuard {
 
     private final GatewayFailures failures = new GatewayFailures();
 
+    private final SubmissionOutages submissions;
+    private final OutageReads reads;
+
     private BankOutages outages;
-    private @Nullable LogReader logReader;
+    private boolean isStarted;
+
+    /** A block ended before the start, when the state still lacked the log's tail. */
+    private boolean awaitsHold;
+
+    /** The banks that were in effect from this position on may have got manual deliveries that no read has covered. */
+    private long startPosition;
+
+    /** Whether the last check found a pause, an outage, or a wait after one. */
+    private boolean isWaiting;
+
+    /** The first position of the bank in effect, as last observed. */
+    private long bankFirstPosition;
+
+    /** The highest lag bound of the banks that were replaced during this wait. */
+    private long earlierLagBoundMs;
 
     /** Has only the lag bound that the bank stated last, or the highest since a wait began. */
     private ReceiptPage statedLagBound = ReceiptPage.getDefaultInstance();
 
     private long coveredUntilMs = NEVER_MS;
-    private long failingSinceMs = ABSENT_MS;
 
     /** The payouts up to this commit position wait for the read at {@link #getHeldUntilMs}. It is 0 if none does. */
     private long heldPosition;
@@ -90,13 +111,9 @@ public final class OutageGuard {
     /** The end of a short run of lost requests, until this shard has read the log since. */
     private long ownReadAfterMs = NEVER_MS;
 
-    /** The first and the last refusal since the bank last accepted a request. */
-    private long firstRefusalAtMs = ABSENT_MS;
-
-    private long lastRefusalAtMs = NEVER_MS;
-
-    private OutageTimes committedTimes = new OutageTimes(ABSENT_MS, ABSENT_MS, ABSENT_MS, ABSENT_MS, ABSENT_MS);
-    private boolean isAppending;
+    private OutageTimes committedTimes = OutageTimes.NONE;
+    private OutageWait committedWait = OutageWait.getDefaultInstance();
+    private int unappliedUpdateCount;
 
     private boolean wasBankUnused;
 
@@ -106,17 +123,46 @@ public final class OutageGuard {
         this.commitLog = commitLog;
         state = context.getState();
         pauseClock = new HiddenPauseClock(context.environment().loop());
-        outages = new BankOutages(context.getMonotonicMs() - Math.max(0, context.getWallClockMs() - lastHeartbeatAtMs));
+        long watchedUntilMs = context.getMonotonicMs() - Math.max(0, context.getWallClockMs() - lastHeartbeatAtMs);
+        outages = new BankOutages(watchedUntilMs);
+        submissions = new SubmissionOutages(
+                context,
+                watchedUntilMs - MIN_UNFINISHED_OUTAGE_MS - CHECK_INTERVAL_MS,
+                () -> outages.requireReadAfter(
+                        context.getMonotonicMs() + getBounds().lagBoundMs()),
+                this::holdExistingWages);
+        reads = new OutageReads(context);
+    }
+
+    OutageReads getReads() {
+        return reads;
     }
 
     void start(Scope scope, LogReader reader) {
-        logReader = reader;
+        reads.setReader(reader);
+        isStarted = true;
+        bankFirstPosition = state.getConfiguration().getBankFirstPosition();
+        inheritWait(state.getHeader().getBank().getOutageSigns().getWait());
         inheritOutage(state.getHeader().getBank());
         checkedPosition = state.getApplied().getPosition();
         nextCheckedPosition = checkedPosition;
 
         scope.repeat(CHECK_INTERVAL_MS, this::commitUnreadOutage);
         scope.onClose(context.environment().conditions().addSource(this::reportConditions)::cancel);
+    }
+
+    private void inheritWait(OutageWait wait) {
+        long appliedPosition = state.getApplied().getPosition();
+        committedWait = wait;
+        isWaiting = wait.getStartPosition() > 0;
+        startPosition = isWaiting ? wait.getStartPosition() : appliedPosition;
+        earlierLagBoundMs = wait.getLagBoundMs();
+        if (wait.getHeldPosition() > 0) {
+            reads.requireAllBanks(startPosition, Math.min(wait.getHeldPosition(), appliedPosition));
+        }
+        if (awaitsHold) {
+            holdExistingWages();
+        }
     }
 
     private void inheritOutage(StoredBank stored) {
@@ -134,20 +180,20 @@ public final class OutageGuard {
             // The outage may go on, and only idle gateways may have stated their availability.
             failures.recordFailure(isLong ? NEVER_MS : committedTimes.unansweredSinceMs(), nowMs - REFUTATION_DELAY_MS);
         }
-        failingSinceMs = Math.min(failingSinceMs, committedTimes.failingSinceMs());
-        if (committedTimes.refusedSinceMs() != ABSENT_MS) {
-            firstRefusalAtMs = Math.min(firstRefusalAtMs, committedTimes.refusedSinceMs());
-            lastRefusalAtMs = Math.max(lastRefusalAtMs, committedTimes.refusedUntilMs());
-        }
+        submissions.inheritSigns(committedTimes);
     }
 
     boolean areSubmissionsFailing() {
-        return failingSinceMs != ABSENT_MS;
+        return submissions.getFailingSinceMs() != ABSENT_MS;
     }
 
     /** Records a gateway's statement about the provider in effect. */
     public void recordAvailability(String gateway, BankAvailability availability) {
         observeSilence();
+        observeBankChange();
+        if (availability.hasSubmissions() && submissions.recordReport(gateway, availability.getSubmissions())) {
+            recordAnswer();
+        }
         if (availability.hasDurationMs()) {
             outages.recordAvailability(context.getMonotonicMs(), availability.getDurationMs(), getBounds());
             ReceiptPage stated = availability.hasReceiptLagBoundMs()
@@ -156,8 +202,8 @@ public final class OutageGuard {
                             .build()
                     : ReceiptPage.getDefaultInstance();
             // A new adapter has proven no identity yet, so a sandbox can state a bound. That must not shorten a wait.
-            boolean isWaiting = heldPosition > 0 || coveredUntilMs < outages.getReadAfterMs(getBounds());
-            if (!isWaiting
+            boolean awaitsRead = heldPosition > 0 || coveredUntilMs < outages.getReadAfterMs(getBounds());
+            if (!(isWaiting || awaitsRead || reads.awaitsLagBound())
                     || !statedLagBound.hasReceiptLagBoundMs()
                     || ReceiptLag.getBoundMs(context, stated) > statedLagBound.getReceiptLagBoundMs()) {
                 statedLagBound = stated;
@@ -169,19 +215,22 @@ public final class OutageGuard {
         failures.recordStatement(gateway, availability, context.getMonotonicMs());
     }
 
+    /** The replaced bank's outage of submissions ends, and its lag bound stays in effect for the wait. */
+    private void observeBankChange() {
+        long firstPosition = state.getConfiguration().getBankFirstPosition();
+        if (isStarted && firstPosition != bankFirstPosition) {
+            bankFirstPosition = firstPosition;
+            earlierLagBoundMs = isWaiting ? getBounds().lagBoundMs() : 0;
+            submissions.changeBank();
+        }
+    }
+
     /** Records whether the shard's submissions fail in succession. Only an answered one shows the end of such an outage. */
     void recordSubmissions(boolean areFailing) {
-        long nowMs = context.getMonotonicMs();
-        if (!areFailing && failingSinceMs <= nowMs) {
-            BankOutages.Bounds bounds = getBounds();
-            if (nowMs - failingSinceMs >= bounds.minOutageMs()) {
-                outages.requireReadAfter(nowMs + bounds.lagBoundMs());
-            } else {
-                // Single lost requests are common, and must not cost a wait each.
-                ownReadAfterMs = nowMs;
-            }
+        if (submissions.recordOwnSubmissions(areFailing)) {
+            // Single lost requests are common, and must not cost a wait each.
+            ownReadAfterMs = context.getMonotonicMs();
         }
-        failingSinceMs = areFailing ? Math.min(failingSinceMs, nowMs) : ABSENT_MS;
     }
 
     void recordPull() {
@@ -189,31 +238,19 @@ public final class OutageGuard {
     }
 
     void recordRefusal() {
-        lastRefusalAtMs = context.getMonotonicMs();
-        firstRefusalAtMs = Math.min(firstRefusalAtMs, lastRefusalAtMs);
-    }
-
-    /** Returns whether the bank has refused every submission for so long that only single trial payouts may be sent. */
-    private boolean areAllSubmissionsRefused() {
-        return firstRefusalAtMs <= lastRefusalAtMs - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+        submissions.recordRefusal(context.getMonotonicMs());
     }
 
     /** Records that the bank has accepted a request of any shard, which was sent at the monotonic {@code sentAtMs}. */
     void recordAcceptance(long sentAtMs) {
-        if (areAllSubmissionsRefused()) {
-            if (sentAtMs <= firstRefusalAtMs) {
-                // The request preceded the outage, so its late answer does not show the end.
-                return;
-            }
-            outages.requireReadAfter(context.getMonotonicMs() + getBounds().lagBoundMs());
+        if (submissions.recordAcceptance(sentAtMs, context.getMonotonicMs())) {
+            recordAnswer();
         }
-        firstRefusalAtMs = ABSENT_MS;
-        recordAnswer();
     }
 
     private void recordAnswer() {
         if (isBankSilent()) {
-            holdPendingPayouts();
+            holdExistingWages();
         }
         failures.recordAnswer(context.getMonotonicMs());
     }
@@ -223,37 +260,72 @@ public final class OutageGuard {
         return failures.hasFailedSince(context.getMonotonicMs() - context.getSetting(Setting.MIN_BANK_OUTAGE_MS));
     }
 
+    /** Commits the pause as a wait at once, so that this record precedes the resume in the log. */
+    void recordPause() {
+        commitSigns(state.getHeader().getBank().getUnreadOutage(), committedTimes, true);
+    }
+
     void recordResume() {
         failures.restartFailure(context.getMonotonicMs());
         outages.requireReadAfter(context.getMonotonicMs());
         observeOutages(getBounds());
-        holdPendingPayouts();
+        holdExistingWages();
     }
 
-    private void holdPendingPayouts() {
+    private void holdExistingWages() {
+        awaitsHold = !isStarted;
+        if (awaitsHold) {
+            return;
+        }
+        lastLongOutageAtMs = context.getMonotonicMs();
         if (state.getHeader().getPendingCount() > 0 || !state.getOpenBatches().isEmpty()) {
             heldPosition = state.getApplied().getPosition();
             heldSinceMs = context.getMonotonicMs();
-            lastLongOutageAtMs = context.getMonotonicMs();
+        } else {
+            // Only held payouts and replacements can be affected, so a later primary need not stop the others.
+            reads.requireAllBanks(startPosition, state.getApplied().getPosition());
         }
     }
 
-    /** Returns the commit position up to which no payout may be sent, as of the last {@link #permitsBatch}. */
+    /** Returns the commit position up to which no wage may be sent, as of the last {@link #permitsBatch}. */
     long getHeldPosition() {
-        return isBankSilent() ? Math.max(heldPosition, checkedPosition) : heldPosition;
+        long position = Math.max(heldPosition, reads.getHeldPosition(true));
+        return isBankSilent() || submissions.isBlocked() ? Math.max(position, checkedPosition) : position;
     }
 
     /** Returns whether every submission has failed or was refused for {@code min_bank_outage_ms}, so that a batch is a trial. */
     boolean areSubmissionsDown() {
-        return areAllSubmissionsRefused()
-                || failingSinceMs <= context.getMonotonicMs() - context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
+        return submissions.areDown();
     }
 
-    /** Returns whether the state has every payment that the bank got until the monotonic {@code timeMs}. Otherwise it starts a due read. */
+    /**
+     * Returns whether the state has every payment that the bank got until the monotonic {@code timeMs}, apart from those for which
+     * {@link #getReads} holds the wage. Otherwise it starts a due read.
+     */
     boolean requestReadPastLagBound(long timeMs) {
         long readAfterMs = timeMs + getBounds().lagBoundMs();
-        return context.getMonotonicMs() >= readAfterMs
-                && requireNonNull(logReader).requestOwnCoverage(readAfterMs);
+        return context.getMonotonicMs() >= readAfterMs && reads.requestClusterRead(readAfterMs, startPosition);
+    }
+
+    /**
+     * Releases the wages of the wait that {@code confirmation} names, after {@code appendAction} has recorded the operator's statement.
+     * Returns why it cannot apply.
+     */
+    public Optional<String> confirmNoDeliveries(ConfigurationConfirmation confirmation, Runnable appendAction) {
+        if (!isStarted || !confirmation.getValue().equals(Long.toString(getWaitId()))) {
+            return Optional.of("No wait has %s=%s. It may have ended. Take the command from 'payoutdb status'."
+                    .formatted(confirmation.getField(), confirmation.getValue()));
+        }
+        appendAction.run();
+        reads.clearReads();
+        heldPosition = 0;
+        heldSinceMs = NEVER_MS;
+        startPosition = commitLog.getEndPosition();
+        return Optional.empty();
+    }
+
+    private long getWaitId() {
+        return Math.min(startPosition, reads.findStartPosition().orElse(Long.MAX_VALUE));
     }
 
     /** Returns whether someone has had a reason to deliver pending payouts by other means since the monotonic {@code timeMs}. */
@@ -263,12 +335,15 @@ public final class OutageGuard {
 
     private BankOutages.Bounds getBounds() {
         return new BankOutages.Bounds(
-                context.getSetting(Setting.MIN_BANK_OUTAGE_MS), ReceiptLag.getBoundMs(context, statedLagBound));
+                context.getSetting(Setting.MIN_BANK_OUTAGE_MS),
+                Math.max(earlierLagBoundMs, ReceiptLag.getBoundMs(context, statedLagBound)));
     }
 
     private void observeSilence() {
         long nowMs = context.getMonotonicMs();
-        if (nowMs - outages.getAvailableUntilMs() >= MAX_SILENCE_MS + context.getSetting(Setting.FAILURE_TIMEOUT_MS)) {
+        // The failure timeout is that of this node's file, which may be wrong.
+        long failoverMs = Math.min(context.getSetting(Setting.FAILURE_TIMEOUT_MS), MAX_SILENCE_MS);
+        if (nowMs - outages.getAvailableUntilMs() >= MAX_SILENCE_MS + failoverMs) {
             outages.establishOutage(nowMs);
         }
     }
@@ -285,11 +360,11 @@ public final class OutageGuard {
         }
     }
 
-    /** {@code assume_unused_bank} states that nobody has paid before the first read. */
+    /** {@code assume_unused_bank} states that nobody has paid before the first read. It says nothing about an earlier bank. */
     private void skipOutagesBeforeFirstRead() {
         boolean isBankUnused = context.getSetting(Setting.ASSUME_UNUSED_BANK) == 1
                 && !state.hasReadReceiptLog(state.getConfiguration().getProvider());
-        if (isBankUnused || wasBankUnused) {
+        if ((isBankUnused || wasBankUnused) && !reads.followsUsedBank(startPosition)) {
             outages = new BankOutages(context.getMonotonicMs());
             failures.recordAnswer(context.getMonotonicMs());
         }
@@ -306,8 +381,7 @@ public final class OutageGuard {
         outagesReadAfterMs = readAfterMs;
         failures.findReportTimeMs().ifPresent(reportedAtMs -> {
             // An answered read is of no use while no gateway can send.
-            if (lastPullAtMs - reportedAtMs >= REFUTATION_DELAY_MS
-                    && requireNonNull(logReader).requestOwnCoverage(reportedAtMs)) {
+            if (lastPullAtMs - reportedAtMs >= REFUTATION_DELAY_MS && reads.requestOwnRead(reportedAtMs)) {
                 recordAnswer();
             }
         });
@@ -328,6 +402,8 @@ public final class OutageGuard {
     boolean permitsBatch() {
         skipOutagesBeforeFirstRead();
         observeHiddenPause();
+        observeBankChange();
+        submissions.observeBlock();
         BankOutages.Bounds bounds = getBounds();
         observeOutages(bounds);
         long stoppedUntilMs = getStoppedUntilMs(bounds);
@@ -337,11 +413,14 @@ public final class OutageGuard {
                 : context.getMonotonicMs() >= releaseAtMs ? releaseAtMs : stoppedUntilMs;
         if (coveredUntilMs < readAfterMs
                 && context.getMonotonicMs() >= readAfterMs
-                && requireNonNull(logReader).requestClusterCoverage(readAfterMs)) {
+                && reads.requestClusterRead(readAfterMs, startPosition)) {
             coveredUntilMs = readAfterMs;
         }
-        heldPosition = coveredUntilMs >= releaseAtMs ? 0 : heldPosition;
-        if (ownReadAfterMs != NEVER_MS && requireNonNull(logReader).requestOwnCoverage(ownReadAfterMs)) {
+        if (heldPosition > 0 && coveredUntilMs >= releaseAtMs) {
+            reads.requireEarlierBanks(startPosition, heldPosition, releaseAtMs);
+            heldPosition = 0;
+        }
+        if (ownReadAfterMs != NEVER_MS && reads.requestOwnRead(ownReadAfterMs)) {
             ownReadAfterMs = NEVER_MS;
         }
         return coveredUntilMs >= stoppedUntilMs && ownReadAfterMs == NEVER_MS && !outages.isOutageEstablished();
@@ -357,22 +436,50 @@ public final class OutageGuard {
         boolean isLong = outages.isOutageEstablished()
                 || areSubmissionsDown()
                 || isBankSilent()
+                || submissions.isBlocked()
                 || getHeldUntilMs(bounds) - nowMs > bounds.minOutageMs();
         lastLongOutageAtMs = isLong ? nowMs : lastLongOutageAtMs;
         UnreadOutage outage =
                 isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
-        OutageTimes times = getOutageTimes(isLong);
-        if (!isAppending
-                && (outage != state.getHeader().getBank().getUnreadOutage() || !times.equals(committedTimes))) {
-            isAppending = true;
-            committedTimes = times;
-            commitLog.awaitApplied(
-                    commitLog.append(LogRecord.newBuilder()
-                            .setBankUpdate(BankUpdate.newBuilder()
-                                    .setUnreadOutage(outage)
-                                    .setOutageSigns(times.toSigns(context)))),
-                    () -> isAppending = false);
+        reads.pollReads(bounds.lagBoundMs());
+        isWaiting = outage != UnreadOutage.NO_UNREAD_OUTAGE || state.getHeader().getOutboxPaused();
+        if (!isWaiting && nowMs - outages.getAvailableUntilMs() < MIN_UNFINISHED_OUTAGE_MS) {
+            startPosition = state.getApplied().getPosition();
+            earlierLagBoundMs = reads.awaitsLagBound() ? earlierLagBoundMs : 0;
         }
+        if (unappliedUpdateCount == 0) {
+            commitSigns(outage, getOutageTimes(isLong), false);
+        }
+    }
+
+    private void commitSigns(UnreadOutage outage, OutageTimes times, boolean isPauseStart) {
+        boolean isPaused = state.getHeader().getOutboxPaused();
+        OutageWait wait = OutageWait.newBuilder()
+                .setStartPosition(
+                        isWaiting || isPauseStart
+                                ? getWaitId()
+                                : reads.findStartPosition().orElse(0))
+                .setHeldPosition(isPaused ? Long.MAX_VALUE : reads.getHeldPosition(false))
+                .setLagBoundMs(earlierLagBoundMs)
+                .build();
+        isWaiting |= isPauseStart;
+        if (outage == state.getHeader().getBank().getUnreadOutage()
+                && times.equals(committedTimes)
+                && wait.equals(committedWait)) {
+            return;
+        }
+        unappliedUpdateCount++;
+        committedTimes = times;
+        committedWait = wait;
+        OutageSigns.Builder signs = times.toSigns(context);
+        if (wait.getStartPosition() > 0) {
+            signs.setWait(wait);
+        }
+        commitLog.awaitApplied(
+                commitLog.append(LogRecord.newBuilder()
+                        .setBankUpdate(
+                                BankUpdate.newBuilder().setUnreadOutage(outage).setOutageSigns(signs))),
+                () -> unappliedUpdateCount--);
     }
 
     /** A long outage implies the signs that only lead to one. Failing or refused submissions also say how it ends. */
@@ -382,14 +489,17 @@ public final class OutageGuard {
                 || (committedTimes.unavailableSinceMs() != ABSENT_MS && outages.getAvailableUntilMs() <= thresholdMs);
         return new OutageTimes(
                 isUnavailable && !isLong ? outages.getAvailableUntilMs() : ABSENT_MS,
-                failingSinceMs,
-                firstRefusalAtMs,
-                firstRefusalAtMs == ABSENT_MS
+                submissions.getFailingSinceMs(),
+                submissions.getFirstRefusalAtMs(),
+                submissions.getRefusedUntilMs(CHECK_INTERVAL_MS),
+                isLong ? ABSENT_MS : failures.getFailedSinceMs(),
+                submissions.getClusterFailingSinceMs(),
+                isLong || submissions.getBlockedSinceMs() > thresholdMs
                         ? ABSENT_MS
-                        : Math.min(
-                                lastRefusalAtMs,
-                                firstRefusalAtMs + context.getSetting(Setting.MIN_BANK_OUTAGE_MS) + CHECK_INTERVAL_MS),
-                isLong ? ABSENT_MS : failures.getFailedSinceMs());
+                        // Each report dates the block anew, which must not cost a record.
+                        : committedTimes.blockedSinceMs() == ABSENT_MS
+                                ? submissions.getBlockedSinceMs()
+                                : committedTimes.blockedSinceMs());
     }
 
     private void reportConditions(Conditions.Sink sink) {
@@ -400,11 +510,16 @@ public final class OutageGuard {
         long remainingMs = readAfterMs - context.getMonotonicMs();
         String provider = state.getConfiguration().getProvider();
         // The first read, and a ledger's, report their own waits.
-        if (coveredUntilMs >= readAfterMs
-                || outages.isOutageEstablished()
-                || Math.abs(remainingMs) <= REPORT_DELAY_MS
+        if (outages.isOutageEstablished()
                 || !state.getLedgers().areAllSignedOff()
                 || !state.hasReadReceiptLog(provider)) {
+            return;
+        }
+        if (coveredUntilMs >= readAfterMs || (heldPosition == 0 && !isStopped)) {
+            reads.reportConditions(sink, getWaitId());
+            return;
+        }
+        if (Math.abs(remainingMs) <= REPORT_DELAY_MS) {
             return;
         }
         sink.add(
@@ -416,6 +531,7 @@ public final class OutageGuard {
                                 .formatted(scope, Math.ceilDiv(remainingMs, 1_000), provider)
                         : "%s, because the receipt log of %s has not been read since an outage or a pause."
                                 .formatted(scope, provider),
-                "Stop all manual payments, and wait. Sending resumes by itself once the log is read. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files. If outages recur and nobody pays manually during them, raise min_bank_outage_ms above their length.");
+                "Stop all manual payments, and wait. Sending resumes by itself once the log is read. If the bank guarantees a shorter lag, lower receipt_lag_bound_ms in the topology files. If outages recur and nobody pays manually during them, raise min_bank_outage_ms above their length. "
+                        + OutageReads.describeConfirmation(context.shard(), getWaitId()));
     }
 }

@@ -81,11 +81,12 @@ public final class Outbox implements StateListener {
         scanTimer = new CoalescingTimer(scope::schedule);
         this.commitLog = commitLog;
         state = context.getState();
-        trial = new TrialPayout(context, commitLog, outageGuard);
         pullers = new Pullers(context, this::recordAcceptance);
         refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard);
         replacements = new ReplacementGate(state, scope, context::getMonotonicMs, this::sendReplacements);
-        queue = new SendQueue(state, context.environment().loop(), scope, replacements, context::getWallClockMs);
+        SendGate gate = new SendGate(state, outageGuard.getReads(), replacements);
+        trial = new TrialPayout(context, commitLog, outageGuard, gate);
+        queue = new SendQueue(state, context.environment().loop(), scope, gate, context::getWallClockMs);
     }
 
     RefusalVerifier getRefusals() {
@@ -113,6 +114,9 @@ public final class Outbox implements StateListener {
         }
         started = true;
         wasPaused = state.getHeader().getOutboxPaused();
+        if (wasPaused) {
+            outageGuard.recordPause();
+        }
         context.listen(scope, queue);
         scope.repeat(AGE_INTERVAL_MS, () -> {
             long nowMs = context.getWallClockMs();
@@ -142,7 +146,10 @@ public final class Outbox implements StateListener {
             return;
         }
         if (request.getPull().hasBankAvailability()
-                && request.getPull().getProvider().equals(providerInEffect.get())) {
+                && request.getPull().getProvider().equals(providerInEffect.get())
+                && request.getPull()
+                        .getProvider()
+                        .equals(state.getConfiguration().getProvider())) {
             outageGuard.recordAvailability(gateway, request.getPull().getBankAvailability());
             outageGuard.recordPull();
         }
@@ -163,6 +170,8 @@ public final class Outbox implements StateListener {
             // An operator may have paid by other means, or corrected the cause of rejections.
             outageGuard.recordResume();
             queue.endBackoffs();
+        } else if (isPaused && !wasPaused) {
+            outageGuard.recordPause();
         }
         wasPaused = isPaused;
         servePulls();
@@ -255,7 +264,7 @@ public final class Outbox implements StateListener {
         if (!state.hasReadReceiptLog(providerInEffect.get()) || !outageGuard.permitsBatch()) {
             return;
         }
-        queue.setHeldPosition(outageGuard.getHeldPosition());
+        updateHeldPosition();
         Puller puller = pullers.findNextSender(providerInEffect.get());
         if (outageGuard.areSubmissionsDown()) {
             if (puller != null) {
@@ -280,13 +289,18 @@ public final class Outbox implements StateListener {
         }
     }
 
+    private void updateHeldPosition() {
+        queue.setHeldPosition(
+                outageGuard.getHeldPosition(), outageGuard.getReads().getReleaseCount());
+    }
+
     private void appendTrialBatch(Puller puller) {
         if (!trial.exists()) {
             List<String> keys = reserveBatch(1);
             if (!keys.isEmpty()) {
                 trial.withholdBatch(commitBatch(puller, keys, true), keys);
             }
-        } else if (trial.isReady() && refusals.takeProbePermit()) {
+        } else if (trial.isReady() && refusals.takeProbePermit() && trial.takePermit()) {
             List<String> keys = trial.releaseBatch();
             queue.reserveKeys(keys);
             commitBatch(puller, keys, false);
@@ -407,7 +421,7 @@ public final class Outbox implements StateListener {
         if (draining || state.getHeader().getOutboxPaused() || !outageGuard.areSubmissionsDown()) {
             trial.releaseBatch();
         }
-        queue.setHeldPosition(outageGuard.getHeldPosition());
+        updateHeldPosition();
         queue.releaseDuePayouts();
         long oldestMs = context.getMonotonicMs() - context.getSetting(Setting.PULL_HOLD_MS);
         for (Puller puller : pullers.getAll()) {

@@ -37,7 +37,7 @@ final class SendQueue implements RowListener {
 
     private final ShardState state;
     private final RetainedRows rows;
-    private final ReplacementGate replacements;
+    private final SendGate gate;
     private final FairQueue fresh = new FairQueue(MAX_FRESH_ENTRIES, this::addToBacklog);
 
     /** Payouts of the backlog that may overtake its oldest: those that became sendable after their commit, and those of an earlier epoch. */
@@ -60,9 +60,10 @@ final class SendQueue implements RowListener {
     /** Every sendable payout that is not held is in {@link #fresh} or {@link #scanned}, is reserved, or has a commit position after this one. */
     private long backlogPosition;
 
-    /** No payout up to this commit position is reserved. The queue forgets those, and finds them in the index once they are released. */
+    /** No wage with a payout up to this commit position is reserved. The queue forgets those, and finds them in the index once they are released. */
     private long heldPosition;
 
+    private long seenReleaseCount;
     private int batchBytes;
 
     private int overtakingBatchCount;
@@ -73,9 +74,9 @@ final class SendQueue implements RowListener {
     /** The pending index has no entry at or before this position. */
     private long settledPosition;
 
-    SendQueue(ShardState state, EventLoop loop, Scope scope, ReplacementGate replacements, LongSupplier wallClockMs) {
+    SendQueue(ShardState state, EventLoop loop, Scope scope, SendGate gate, LongSupplier wallClockMs) {
         poller = new BacklogPoller(loop, scope, state, overtaking, () -> backlogPosition);
-        this.replacements = replacements;
+        this.gate = gate;
         this.wallClockMs = wallClockMs;
         this.state = state;
         rows = new RetainedRows(loop, scope, state);
@@ -132,12 +133,14 @@ final class SendQueue implements RowListener {
                 .forEach(this::addIsolated);
     }
 
-    void setHeldPosition(long position) {
-        if (position < heldPosition) {
+    /** {@code releaseCount} grows whenever the gate may permit a payout after {@code position} that it has refused. */
+    void setHeldPosition(long position, long releaseCount) {
+        if (position < heldPosition || releaseCount != seenReleaseCount) {
             addToBacklog(position + 1);
             needsPoll = true;
         }
         heldPosition = position;
+        seenReleaseCount = releaseCount;
     }
 
     void endBackoffs() {
@@ -312,10 +315,7 @@ final class SendQueue implements RowListener {
     }
 
     private void reservePayout(List<String> keys, String key, StoredPayoutOrBuilder payout) {
-        if (PayoutRules.isSendable(payout)
-                && payout.getCommitPosition() > heldPosition
-                && replacements.takePermit(payout)
-                && reservedKeys.add(key)) {
+        if (PayoutRules.isSendable(payout) && gate.takePermit(payout, heldPosition) && reservedKeys.add(key)) {
             batchBytes += payout.getBody().size();
             keys.add(key);
         }

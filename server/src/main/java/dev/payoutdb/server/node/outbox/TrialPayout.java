@@ -13,9 +13,13 @@ import java.util.List;
  * lag bound later. A later primary learns from the gateway that this batch is abandoned. See journal/bank-outages.md.
  */
 final class TrialPayout {
+    /** A payout that the gate has refused for this long gives way to another, so that it cannot prolong the outage. */
+    private static final long PERMIT_TIMEOUT_MS = 15_000;
+
     private final ShardContext context;
     private final CommitLog commitLog;
     private final OutageGuard outageGuard;
+    private final SendGate gate;
 
     /** The position of the batch that is not handed over, or 0. */
     private long batchPosition;
@@ -23,7 +27,11 @@ final class TrialPayout {
     private List<String> keys = List.of();
     private long uncertainSinceMs = Long.MAX_VALUE;
 
-    TrialPayout(ShardContext context, CommitLog commitLog, OutageGuard outageGuard) {
+    /** When the log had been read for the payout. */
+    private long readySinceMs = Long.MAX_VALUE;
+
+    TrialPayout(ShardContext context, CommitLog commitLog, OutageGuard outageGuard, SendGate gate) {
+        this.gate = gate;
         this.context = context;
         this.commitLog = commitLog;
         this.outageGuard = outageGuard;
@@ -42,6 +50,7 @@ final class TrialPayout {
         batchPosition = position;
         keys = memberKeys;
         uncertainSinceMs = Long.MAX_VALUE;
+        readySinceMs = Long.MAX_VALUE;
         commitLog.awaitApplied(
                 appendOutcome(Disposition.OVERDUE),
                 () -> uncertainSinceMs = isWithheld(position) ? context.getMonotonicMs() : uncertainSinceMs);
@@ -49,7 +58,24 @@ final class TrialPayout {
 
     /** Returns whether the state has every manual delivery of the payout. Otherwise it starts a due read. */
     boolean isReady() {
-        return exists() && uncertainSinceMs != Long.MAX_VALUE && outageGuard.requestReadPastLagBound(uncertainSinceMs);
+        if (exists()
+                && readySinceMs == Long.MAX_VALUE
+                && uncertainSinceMs != Long.MAX_VALUE
+                && outageGuard.requestReadPastLagBound(uncertainSinceMs)) {
+            readySinceMs = context.getMonotonicMs();
+        }
+        return exists() && readySinceMs != Long.MAX_VALUE;
+    }
+
+    /** Returns whether the payout passes the gate again. No outage holds it, because it has been uncertain since its own read's start. */
+    boolean takePermit() {
+        if (keys.stream().allMatch(key -> gate.takePermit(context.getState().getPayoutView(key), 0))) {
+            return true;
+        }
+        if (context.getMonotonicMs() - readySinceMs >= PERMIT_TIMEOUT_MS) {
+            releaseBatch();
+        }
+        return false;
     }
 
     /** Returns the payout to the outbox, and returns its key. A batch that is appended next admits it if it is still unpaid. */

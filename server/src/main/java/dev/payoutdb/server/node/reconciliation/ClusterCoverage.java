@@ -3,22 +3,32 @@ package dev.payoutdb.server.node.reconciliation;
 import dev.payoutdb.core.proto.ReceiptNotice;
 import dev.payoutdb.server.node.outbox.OutageGuard;
 import dev.payoutdb.server.node.shard.ShardContext;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Has the log of the bank in effect read after an outage. A manual payment that names another account than its payout reaches this
+ * Has a bank's log read after an outage. A manual payment that names another account than its payout reaches this
  * shard only through the shard of its key, so the other shards must read the log too.
  */
 final class ClusterCoverage implements OutageGuard.LogReader {
-    /** A shard that is down must not stop the payments of all others. This counts from the end of the shard's own read. */
-    private static final long PEER_TIMEOUT_MS = 15_000;
+    private record PeerLog(String provider, int shard) {}
+
+    /** A shard has one request at a time, so that later ones cannot starve it. */
+    private static final class PeerRead {
+        long confirmedUntilMs = Long.MIN_VALUE;
+        long neededAtMs;
+        boolean isRequested;
+    }
+
+    /** A request that nobody has repeated for this long is given up. */
+    private static final long REQUEST_TIMEOUT_MS = 5_000;
 
     private final ShardContext context;
     private final ReceiptLogFollower follower;
     private final ReceiptNotices notices;
-
-    private long requestedUntilMs = Long.MIN_VALUE;
-    private long confirmedUntilMs = Long.MIN_VALUE;
-    private long peerDeadlineMs = Long.MAX_VALUE;
+    private final Map<PeerLog, PeerRead> peerReads = new HashMap<>();
 
     ClusterCoverage(ShardContext context, ReceiptLogFollower follower, ReceiptNotices notices) {
         this.context = context;
@@ -27,36 +37,44 @@ final class ClusterCoverage implements OutageGuard.LogReader {
     }
 
     @Override
-    public boolean requestOwnCoverage(long untilMs) {
+    public boolean requestOwnCoverage(String provider, long untilMs) {
         return follower.requestCoverage(ReceiptNotice.newBuilder()
-                .setCoverageProvider(getProvider())
+                .setCoverageProvider(provider)
                 .setCoverageAgeMs(context.getMonotonicMs() - untilMs)
                 .build());
     }
 
     @Override
-    public boolean requestClusterCoverage(long untilMs) {
-        if (untilMs != requestedUntilMs) {
-            requestedUntilMs = untilMs;
-            peerDeadlineMs = Long.MAX_VALUE;
-            notices.awaitCoverage(
-                    getProvider(),
-                    untilMs,
-                    () -> requestedUntilMs != untilMs || hasPeerDeadlinePassed(),
-                    _ -> confirmedUntilMs = Math.max(confirmedUntilMs, untilMs));
+    public Set<Integer> requestPeerCoverage(String provider, long untilMs) {
+        Set<Integer> lateShards = new TreeSet<>();
+        for (int shard = 0; shard < context.getTopology().getShardCount(); shard++) {
+            PeerRead read = peerReads.computeIfAbsent(new PeerLog(provider, shard), _ -> new PeerRead());
+            if (shard != context.shard() && read.confirmedUntilMs < untilMs) {
+                lateShards.add(shard);
+                requestRead(provider, shard, read, untilMs);
+            }
         }
-        if (!requestOwnCoverage(untilMs)) {
-            return false;
-        }
-        peerDeadlineMs = Math.min(peerDeadlineMs, context.getMonotonicMs() + PEER_TIMEOUT_MS);
-        return confirmedUntilMs >= untilMs || hasPeerDeadlinePassed();
+        return lateShards;
     }
 
-    private boolean hasPeerDeadlinePassed() {
-        return context.getMonotonicMs() >= peerDeadlineMs;
-    }
-
-    private String getProvider() {
-        return context.getState().getConfiguration().getProvider();
+    private void requestRead(String provider, int shard, PeerRead read, long untilMs) {
+        read.neededAtMs = context.getMonotonicMs();
+        if (read.isRequested) {
+            return;
+        }
+        read.isRequested = true;
+        notices.awaitShardCoverage(
+                shard,
+                provider,
+                untilMs,
+                () -> {
+                    boolean isObsolete = context.getMonotonicMs() - read.neededAtMs >= REQUEST_TIMEOUT_MS;
+                    read.isRequested &= !isObsolete;
+                    return isObsolete;
+                },
+                () -> {
+                    read.isRequested = false;
+                    read.confirmedUntilMs = Math.max(read.confirmedUntilMs, untilMs);
+                });
     }
 }

@@ -136,10 +136,21 @@ final class ReceiptNotices {
                 },
                 () -> onCovered.accept(findingTimesMs.getMax()));
         delivery.isObsolete = isObsolete;
-        delivery.start(createBroadcast(() -> ReceiptNotice.newBuilder()
+        delivery.start(createBroadcast(() -> createCoverageRequest(provider, untilMs)));
+    }
+
+    /** As {@link #awaitCoverage}, for {@code shard} alone. */
+    void awaitShardCoverage(int shard, String provider, long untilMs, BooleanSupplier isObsolete, Runnable onCovered) {
+        Delivery delivery = new Delivery(ReceiptNoticeReply::getHasCoverage, onCovered);
+        delivery.isObsolete = isObsolete;
+        delivery.start(List.of(new Notice(shard, () -> createCoverageRequest(provider, untilMs))));
+    }
+
+    private ReceiptNotice createCoverageRequest(String provider, long untilMs) {
+        return ReceiptNotice.newBuilder()
                 .setCoverageProvider(provider)
                 .setCoverageAgeMs(context.getMonotonicMs() - untilMs)
-                .build()));
+                .build();
     }
 
     private List<Notice> createBroadcast(Supplier<ReceiptNotice> content) {

@@ -28,6 +28,7 @@ public final class OutageSignClock implements StateListener {
     private Sample signsSample = bestSample;
     private OutageSigns signs = OutageSigns.getDefaultInstance();
     private long lastTimestampMs;
+    private long firstSampleAtMs = Long.MAX_VALUE;
 
     private OutageSignClock(ShardState state, LongSupplier monotonicClock) {
         this.state = state;
@@ -45,9 +46,15 @@ public final class OutageSignClock implements StateListener {
         return signsSample.estimateWallClockMs(monotonicClock.getAsLong());
     }
 
+    /** Returns whether this node has followed the log for {@code durationMs}. A chunk that it applied earlier may have been old. */
+    public boolean hasFollowedFor(long durationMs) {
+        return firstSampleAtMs <= monotonicClock.getAsLong() - durationMs;
+    }
+
     @Override
     public void onChunkApplied(LogChunk chunk) {
         long nowMs = monotonicClock.getAsLong();
+        firstSampleAtMs = Math.min(firstSampleAtMs, nowMs);
         boolean isOtherClock = chunk.getEpoch() != bestSample.epoch() || chunk.getTimestampMs() < lastTimestampMs;
         if (isOtherClock || chunk.getTimestampMs() > bestSample.estimateWallClockMs(nowMs)) {
             bestSample = new Sample(chunk.getEpoch(), chunk.getTimestampMs(), nowMs);

@@ -17,6 +17,9 @@ public final class BankState {
             .setValue("trusted")
             .build();
 
+    /** The field of the confirmation with which an operator states that a wait after an outage hides no manual delivery. */
+    public static final String NO_DELIVERIES_FIELD = "no_manual_deliveries";
+
     /** A restore under earlier rules may be years old, and must not stop the first refused payout after the upgrade. */
     private static final int FIRST_RULES_VERSION = 6;
 
