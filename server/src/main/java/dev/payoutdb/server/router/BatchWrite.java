@@ -40,6 +40,7 @@ final class BatchWrite {
     private final Consumer<BatchResponse<WrittenPayout>> callback;
     private final List<Result<WrittenPayout>> results;
     private final List<PendingWrite> admitted = new ArrayList<>();
+    private final List<PendingWrite> refusedRunWrites = new ArrayList<>(0);
     private final Map<String, WriteSequence> sequencesByAccount = new HashMap<>();
     private Cancellable timeout = () -> {};
     private @Nullable Cancellable gatheringTimer;
@@ -73,6 +74,9 @@ final class BatchWrite {
         Set<String> contendedKeys = new HashSet<>();
         for (int index = 0; index < payouts.size(); index++) {
             PendingWrite write = new PendingWrite(this, index, payouts.get(index), shardMap);
+            if (write.creationRefusal != null && !write.submission.payRunId().isEmpty()) {
+                refusedRunWrites.add(write);
+            }
             if (write.creationRefusal != null && write.creationRefusal.retryAfterMs() > 0) {
                 setResult(index, new Result.Failure<>(write.creationRefusal));
             } else if (dispatcher.outages.isDown(write.accountShard)) {
@@ -365,7 +369,30 @@ final class BatchWrite {
             if (gatheringTimer != null) {
                 gatheringTimer.cancel();
             }
+            shareTransientErrors();
             callback.accept(new BatchResponse<>(results, replyToken, servedBy));
+        }
+    }
+
+    /**
+     * A refused row that may be a replay fails transiently while its shard is unavailable. A client resends only such rows, which
+     * would then pass as a file of their own. So the other refused rows of the run get that error too.
+     */
+    private void shareTransientErrors() {
+        Map<String, RouterError> errorsByRun = new HashMap<>();
+        for (PendingWrite write : refusedRunWrites) {
+            if (results.get(write.index) instanceof Result.Failure<WrittenPayout>(RouterError error)
+                    && error.retryAfterMs() > 0) {
+                errorsByRun.putIfAbsent(write.submission.payRunId(), error);
+            }
+        }
+        for (PendingWrite write : refusedRunWrites) {
+            RouterError shared = errorsByRun.get(write.submission.payRunId());
+            if (shared != null
+                    && results.get(write.index) instanceof Result.Failure<WrittenPayout>(RouterError error)
+                    && error.retryAfterMs() == 0) {
+                results.set(write.index, new Result.Failure<>(shared));
+            }
         }
     }
 }
