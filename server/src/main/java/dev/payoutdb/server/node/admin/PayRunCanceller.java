@@ -29,7 +29,11 @@ import java.util.Map;
  */
 final class PayRunCanceller {
     private static final int KEYS_PER_RECORD = 1_000;
-    private static final int MAX_UNAPPLIED_RECORDS = 8;
+
+    /** All sweeps together read one page at a time, and wait while their records have this many keys that are not applied. */
+    private static final int MAX_UNAPPLIED_KEYS = 8 * KEYS_PER_RECORD;
+
+    private record Page(String payRunId, long afterPosition) {}
 
     private final ShardContext context;
     private final Scope scope;
@@ -40,7 +44,11 @@ final class PayRunCanceller {
     /** The requests that wait for each running sweep. */
     private final Map<String, List<Runnable>> waitersByPayRun = new HashMap<>();
 
-    private final Deque<Long> recordPositions = new ArrayDeque<>();
+    /** The next page of each running sweep. */
+    private final Deque<Page> pages = new ArrayDeque<>();
+
+    private boolean isSweeping;
+    private int unappliedKeyCount;
 
     PayRunCanceller(ShardContext context, Scope scope, CommitLog commitLog) {
         this.context = context;
@@ -61,30 +69,42 @@ final class PayRunCanceller {
                             .setCancelPayRunId(payRunId)));
         }
         if (waiters.size() == 1) {
-            adopter.adoptPayouts(payRunId, () -> scheduleSweep(payRunId, 0));
+            adopter.adoptPayouts(payRunId, () -> {
+                pages.add(new Page(payRunId, 0));
+                scheduleSweep();
+            });
         }
     }
 
-    private void scheduleSweep(String payRunId, long afterPosition) {
-        scope.schedule(0, () -> sweepPage(payRunId, afterPosition));
+    private void scheduleSweep() {
+        if (!isSweeping && !pages.isEmpty() && unappliedKeyCount < MAX_UNAPPLIED_KEYS) {
+            isSweeping = true;
+            scope.schedule(0, () -> sweepPage(pages.removeFirst()));
+        }
     }
 
-    private void sweepPage(String payRunId, long afterPosition) {
+    private void sweepPage(Page page) {
+        String payRunId = page.payRunId();
         List<IndexEntry> entries = hasSweepablePayout(payRunId)
-                ? state.getPayRuns().scanPayouts(payRunId, afterPosition, KEYS_PER_RECORD)
+                ? state.getPayRuns().scanPayouts(payRunId, page.afterPosition(), KEYS_PER_RECORD)
                 : List.of();
         if (entries.isEmpty()) {
             List<Runnable> waiters = requireNonNull(waitersByPayRun.remove(payRunId));
+            finishPage();
             commitLog.awaitAllApplied(() -> waiters.forEach(Runnable::run));
             return;
         }
         List<String> keys = entries.stream().map(IndexEntry::idempotencyKey).toList();
         ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
             appendSweep(keys);
-            commitLog.awaitApplied(
-                    recordPositions.size() > MAX_UNAPPLIED_RECORDS ? recordPositions.removeFirst() : 0,
-                    () -> scheduleSweep(payRunId, entries.getLast().position()));
+            pages.add(new Page(payRunId, entries.getLast().position()));
+            finishPage();
         }));
+    }
+
+    private void finishPage() {
+        isSweeping = false;
+        scheduleSweep();
     }
 
     private boolean hasSweepablePayout(String payRunId) {
@@ -99,8 +119,13 @@ final class PayRunCanceller {
                 .filter(key -> PayoutLifecycle.from(state.getPayoutView(key)).isChangedBy(cancellation))
                 .toList();
         if (!sweptKeys.isEmpty()) {
-            recordPositions.add(commitLog.append(LogRecord.newBuilder()
-                    .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(sweptKeys))));
+            unappliedKeyCount += sweptKeys.size();
+            long position = commitLog.append(LogRecord.newBuilder()
+                    .setPayRunSweep(PayRunSweep.newBuilder().addAllIdempotencyKeys(sweptKeys)));
+            commitLog.awaitApplied(position, () -> {
+                unappliedKeyCount -= sweptKeys.size();
+                scheduleSweep();
+            });
         }
     }
 }

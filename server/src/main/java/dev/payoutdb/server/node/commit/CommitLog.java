@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.proto.BatchOutcome;
 import dev.payoutdb.core.proto.BodyList;
-import dev.payoutdb.core.proto.HoldRelease;
 import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
@@ -184,15 +183,39 @@ public final class CommitLog implements StateListener {
     }
 
     private int countChangedPayouts(LogRecord record) {
-        if (record.hasHoldRelease()) {
-            return record.getHoldRelease().getPartsList().stream()
-                    .mapToInt(HoldRelease.Part::getIdempotencyKeysCount)
-                    .sum();
-        }
-        if (!record.hasOutcome()) {
-            return record.getBatch().getIdempotencyKeysCount();
-        }
-        BatchOutcome outcome = record.getOutcome();
+        return switch (record.getKindCase()) {
+            case BATCH -> record.getBatch().getIdempotencyKeysCount();
+            case OUTCOME -> countChangedPayouts(record.getOutcome());
+            case HOLD_RELEASE ->
+                record.getHoldRelease().getPartsList().stream()
+                        .mapToInt(part -> part.getIdempotencyKeysCount() + part.getAmendedKeysCount())
+                        .sum();
+            case PAY_RUN_SWEEP -> record.getPayRunSweep().getIdempotencyKeysCount();
+            case PAY_RUN_ADOPTION ->
+                record.getPayRunAdoption().getIdempotencyKeysCount()
+                        + record.getPayRunAdoption().getResubmittedKeysCount();
+            case OPERATOR_ACTION ->
+                1 + record.getOperatorAction().getWithholdKeys().getIdempotencyKeysCount();
+            case PAYOUT_RETURN, RECOVERED_BODY, UNEXPLAINED_RECEIPT -> 1;
+            // A new payout counts by its bytes. There is no default, so that each new kind must state its rows.
+            case PAYOUT,
+                    CLAIM,
+                    CLAIM_FENCE,
+                    EPOCH_START,
+                    LEDGER_UPDATE,
+                    RECEIPT_LOG_PROGRESS,
+                    CONFIGURATION,
+                    SALVAGE,
+                    BANK_UPDATE,
+                    PAY_RUN_CLOSURE,
+                    HOME_UPDATE,
+                    MANIFEST_UPDATE,
+                    VERSION_CHANGE,
+                    KIND_NOT_SET -> 0;
+        };
+    }
+
+    private int countChangedPayouts(BatchOutcome outcome) {
         StoredBatch batch = context.getState()
                 .getOpenBatches()
                 .getOrDefault(outcome.getBatchPosition(), StoredBatch.getDefaultInstance());
