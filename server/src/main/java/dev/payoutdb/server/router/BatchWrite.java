@@ -248,6 +248,11 @@ final class BatchWrite {
             case OTHER_EMPLOYER -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.CONFLICT));
             case RESERVED_KEY -> finishWrite(write, new Result.Failure<>(PaymentClaimStep.RESERVED_KEY));
             case RUN_REQUIRED -> finishWrite(write, new Result.Failure<>(PayoutAdmission.RUN_REQUIRED));
+            case EXCESSIVE_AMOUNT ->
+                finishWrite(
+                        write,
+                        new Result.Failure<>(RouterError.create(
+                                ErrorCode.INVALID_REQUEST, "amount_minor " + result.getMessage(), "amount_minor")));
             case TOKEN_INVALID -> rejectWrite(write, RouterError.createInvalidToken(write.accountShard));
             case TOKEN_NOT_REACHED ->
                 dispatcher.futureTokens.refineRefusal(
