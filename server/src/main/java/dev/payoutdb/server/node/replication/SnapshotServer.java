@@ -6,6 +6,7 @@ import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.Fetch;
 import dev.payoutdb.core.proto.SnapshotPage;
 import dev.payoutdb.core.proto.SnapshotRead;
+import dev.payoutdb.core.proto.StateHeader;
 import dev.payoutdb.core.proto.StoreFile;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardState;
@@ -137,7 +138,10 @@ public final class SnapshotServer implements StateListener {
         }
         KeyValueStore.Snapshot snapshot = store.createSnapshot();
         Optional<ByteString> header = ShardState.findHeader(snapshot);
-        if (header.isEmpty() || ShardState.parseApplied(header.get()).getPosition() < read.getMinPosition()) {
+        if (header.map(bytes -> Protos.parse(StateHeader.parser(), bytes))
+                .filter(stored ->
+                        !stored.hasPartlyApplied() && stored.getApplied().getPosition() >= read.getMinPosition())
+                .isEmpty()) {
             snapshot.close();
             if (read.getMinPosition() > 0) {
                 context.stateMachine().expediteWrite();

@@ -22,7 +22,8 @@ final class ShardAdmission {
     private ShardAdmission() {}
 
     static Optional<Blocker> findBlocker(ShardState state, ShardOperation operation) {
-        if (state.isReloading() || (state.repairing && needsIntactStore(operation))) {
+        if (state.isReloading()
+                || ((state.repairing || state.getHeader().hasPartlyApplied()) && needsIntactStore(operation))) {
             return Optional.of(Blocker.STATE_UNAVAILABLE);
         }
         LedgerTable ledgers = state.getLedgers();
@@ -41,7 +42,7 @@ final class ShardAdmission {
         };
     }
 
-    /** Damage is local to one node, so it must not affect the operations that transitions ask about. */
+    /** Damage and a partly applied chunk are local to one node, so they must not affect the operations that transitions ask about. */
     private static boolean needsIntactStore(ShardOperation operation) {
         return switch (operation) {
             case READ_ROWS, TRUST_ROWS, WRITE_NEW_KEY -> true;

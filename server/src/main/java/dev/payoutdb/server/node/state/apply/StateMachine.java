@@ -275,6 +275,9 @@ public final class StateMachine {
         if (!state.repairing && !following) {
             throw error;
         }
+        if (findDamage().isEmpty()) {
+            stateLoss = Optional.ofNullable(error.getMessage());
+        }
         beginRepair();
         beginReload(() -> {});
     }

@@ -58,7 +58,12 @@ public final class RowTable<M, I> implements WriteBackTable {
         /** Has null for a key that the store lacks. */
         private final Map<String, @Nullable M> rows = new HashMap<>();
 
-        /** Reads rows on any one thread, before {@link #runWith}. It returns those that exist, and were not read before. */
+        private long byteCount;
+
+        /**
+         * Reads rows on any one thread, before {@link #runWith}, up to {@link #MAX_PREFETCH_BYTES}. It returns those that exist, and
+         * were not read before.
+         */
         @CanIgnoreReturnValue
         public List<M> readRows(List<String> keys) {
             List<M> newRows = new ArrayList<>();
@@ -75,10 +80,16 @@ public final class RowTable<M, I> implements WriteBackTable {
         }
 
         private void readGroup(List<String> keys, List<M> newRows) {
+            if (byteCount >= MAX_PREFETCH_BYTES) {
+                keys.forEach(rows::remove);
+                return;
+            }
             try {
                 List<byte @Nullable []> values = store.getAll(Lists.transform(keys, RowTable.this::encodeKey));
                 for (int index = 0; index < keys.size(); index++) {
-                    M row = thawRow(decodeRow(values.get(index)));
+                    byte[] encoded = values.get(index);
+                    byteCount += encoded == null ? 0 : encoded.length;
+                    M row = thawRow(decodeRow(encoded));
                     if (row != null) {
                         rows.put(keys.get(index), row);
                         newRows.add(row);
@@ -176,6 +187,10 @@ public final class RowTable<M, I> implements WriteBackTable {
 
     /** The event loop reads the rest of a larger load itself. */
     private static final int MAX_LOAD_BYTES = 2 << 20;
+
+    /** A few bytes of the log can name a row of 8 KiB. The event loop reads the rest of a slice's rows itself. */
+    private static final int MAX_PREFETCH_BYTES = 6 << 20;
+
     /** A frozen generation keeps so many of its objects until their first use. They are the payouts that await their receipts. */
     private static final int MAX_KEPT_BYTES = 16 << 20;
 

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.state.transitions;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.Epoch;
 import dev.payoutdb.core.Histories;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.lifecycle.PayoutEvent;
@@ -13,6 +14,7 @@ import dev.payoutdb.core.proto.ClaimFence;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.EpochStart;
 import dev.payoutdb.core.proto.LogChunk;
+import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -28,6 +30,7 @@ import dev.payoutdb.server.node.state.payout.PayoutRow;
 import dev.payoutdb.server.node.state.rows.ShardRows;
 import dev.payoutdb.server.node.state.rows.TableRows;
 import dev.payoutdb.server.node.state.store.RecordStamp;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import java.util.List;
 
 /**
@@ -35,6 +38,12 @@ import java.util.List;
  * a node that copied a gap agrees with one that had the original records.
  */
 public final class RecordApplier {
+    /**
+     * Release 0.7.0 put any number of sweeps into one chunk, which is applied in parts of this size. No chunk of a later primary
+     * reaches it, so a primary never decides on a partly applied state.
+     */
+    private static final int MAX_PART_DIRTY_BYTES = 32 << 20;
+
     private final ShardState state;
     private final ShardRows rows;
     private final ResultTransitions results;
@@ -60,7 +69,7 @@ public final class RecordApplier {
         ledgers = new LedgerTransitions(state, updater, outbox);
     }
 
-    /** Applies a chunk. Returns false if it is an epoch start with work left, which must be applied again. */
+    /** Applies a chunk. Returns false if it is an epoch start or an oversized chunk with work left, which must be applied again. */
     public boolean applyChunk(ParsedChunk parsed) {
         LogChunk chunk = parsed.chunk();
         StateHeader.Builder header = rows.getHeader();
@@ -74,9 +83,20 @@ public final class RecordApplier {
             header.setFirstBodilessPosition(chunk.getFirstPosition());
         }
         long position = chunk.getFirstPosition();
+        long resumedPosition = findResumedPosition(chunk);
+        long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_PART_DIRTY_BYTES;
         List<PayoutRow> newPayouts = parsed.newPayouts();
         int payoutIndex = 0;
         for (ParsedChunk.Entry entry : parsed.entries()) {
+            if (position < resumedPosition) {
+                payoutIndex += entry instanceof ParsedChunk.Payout ? 1 : 0;
+                position++;
+                continue;
+            }
+            if (isSweepOrAdoption(entry) && state.tables.getDirtyBytes() >= dirtyBytesLimit) {
+                header.setPartlyApplied(Protos.getLastPoint(chunk).toBuilder().setPosition(position - 1));
+                return false;
+            }
             if (entry instanceof ParsedChunk.Payout) {
                 if (payoutIndex % ShardRows.GROUP_SIZE == 0) {
                     rows.prepareInsertions(newPayouts.subList(
@@ -93,8 +113,31 @@ public final class RecordApplier {
         if (header.hasRestoredFrom()) {
             header.clearRestoredFrom();
         }
+        if (header.hasPartlyApplied()) {
+            header.clearPartlyApplied();
+        }
         header.setApplied(Protos.getLastPoint(chunk));
         return true;
+    }
+
+    /** Returns the position of the first record of {@code chunk} that the rows lack. */
+    private long findResumedPosition(LogChunk chunk) {
+        if (!rows.getHeader().hasPartlyApplied()) {
+            return chunk.getFirstPosition();
+        }
+        LogPoint part = rows.getHeader().getPartlyApplied();
+        if (!Epoch.of(part).equals(Epoch.of(Protos.getLastPoint(chunk)))) {
+            throw new DamagedStoreException(
+                    "The rows have a part of a lost chunk of epoch=%d, up to position=%d"
+                            .formatted(part.getEpoch(), part.getPosition()),
+                    null);
+        }
+        return part.getPosition() + 1;
+    }
+
+    private static boolean isSweepOrAdoption(ParsedChunk.Entry entry) {
+        return entry instanceof ParsedChunk.Other other
+                && (other.record().hasPayRunSweep() || other.record().hasPayRunAdoption());
     }
 
     /** An epoch start or a version change selects the rules from its position on. The version never decreases. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,23 @@ class RowTableTest {
 
             assertThat(table.find("changed")).isEqualTo("new");
             assertThat(table.find("added")).isEqualTo("first");
+        }
+    }
+
+    @Test
+    void prefetchesABoundedNumberOfBytes(@TempDir Path directory) {
+        try (KeyValueStore store = RocksKeyValueStore.open(directory)) {
+            String row = "x".repeat(8_000);
+            List<String> keys =
+                    IntStream.range(0, 4_000).mapToObj(index -> "k" + index).toList();
+            store.write(keys.stream()
+                    .map(key -> new Mutation(RowTable.encodeKey('c', key), row.getBytes(UTF_8)))
+                    .toList());
+            RowTable<String, String> table = createTable(store);
+            RowTable<String, String>.Prefetch prefetch = table.createPrefetch();
+
+            assertThat(prefetch.readRows(keys).size()).isBetween(100, 1_200);
+            prefetch.runWith(() -> assertThat(keys).allMatch(key -> row.equals(table.findView(key))));
         }
     }
 
