@@ -321,7 +321,8 @@ paths:
       tags: [payouts]
       summary: Stop a payout that is not sent yet
       description: >-
-        Safe to repeat. If it is too late, the reply is 409 `precondition_failed`. The key stays used.
+        Safe to repeat. If it is too late, or a replacement can still pay the wage, the reply is 409 `precondition_failed`.
+        The key stays used.
         During the first reading of a bank's log, the payout is stopped but stays `pending`, and the reply is 503.
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
@@ -528,6 +529,7 @@ paths:
       summary: List the findings of a file's last seal
       description: >-
         They are in the order of the rows. A row has at most one finding of each kind.
+        A file that is not sealed, or is being compared, gets 409 `precondition_failed`.
       parameters:
         - $ref: '#/components/parameters/PayFileId'
         - $ref: '#/components/parameters/Cursor'
