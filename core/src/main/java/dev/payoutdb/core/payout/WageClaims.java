@@ -3,6 +3,7 @@ package dev.payoutdb.core.payout;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.proto.Destination;
@@ -18,6 +19,7 @@ public final class WageClaims {
 
     private static final int DESTINATION_HASH_BYTES = 12;
     private static final int SUFFIX_LENGTH = 4;
+    private static final Splitter WORD_SPLITTER = Splitter.on(CharMatcher.anyOf(" ,-"));
 
     private WageClaims() {}
 
@@ -39,6 +41,7 @@ public final class WageClaims {
                                 KeySpelling.normalize(Employers.toLocalId(request.getIdempotencyKey())),
                                 StandardCharsets.UTF_8)
                         .asLong())
+                .setHolderHash(hashHolderName(request.getDestination().getHolderName()))
                 .setReplaces(request.getReplaces())
                 .build();
     }
@@ -84,6 +87,23 @@ public final class WageClaims {
                 PaymentHash.normalizeBankNumber(destination.getAccountNumber()),
                 destination.getAccountType());
         return Hashing.sha256().hashString(fields, StandardCharsets.UTF_8).asLong() | 1;
+    }
+
+    /** Ignores the order, the case and the accents of the words. Returns 0 for a name without a word. */
+    private static int hashHolderName(String holderName) {
+        int hash = 0;
+        for (String word : WORD_SPLITTER.split(holderName)) {
+            String form = KeySpelling.normalize(word);
+            hash += form.isEmpty()
+                    ? 0
+                    : Hashing.murmur3_32_fixed().hashUnencodedChars(form).asInt();
+        }
+        return hash;
+    }
+
+    /** Returns the account of {@code claim} without its employer, and without what a spreadsheet may change. */
+    public static String normalizeAccountId(WageClaim claim) {
+        return KeySpelling.normalize(Employers.toLocalId(claim.getAccountId()));
     }
 
     /** Returns {@code claim} with a stand-in for its destination, under which it is indexed by its account. */

@@ -5,11 +5,11 @@ package dev.payoutdb.core.version;
  * one upgrade, and {@code ArchitectureTest} makes the next release delete it. See docs/contributing.md.
  */
 public enum VersionGate {
-    ;
+    /** Every primary indexes its claims by account, so those of the previous release need to be added only once more. */
+    ACCOUNT_INDEX(7);
 
     private final int version;
 
-    @SuppressWarnings("UnusedMethod") // A release that supports one version has no gate.
     VersionGate(int version) {
         this.version = version;
     }

@@ -31,16 +31,13 @@ public final class PayFileTexts {
     }
 
     public static String describeFinding(PayFileFinding finding) {
-        String earlier = finding.getEarlier().getIdempotencyKey()
-                + (finding.getIsSameFile()
-                        ? " in the same file"
-                        : finding.getEarlierPayRunId().isEmpty()
-                                ? ", which is in no pay run"
-                                : " in the pay run " + finding.getEarlierPayRunId());
+        String earlier = describeEarlier(finding);
         String key = finding.getIdempotencyKey();
         return switch (finding.getKind()) {
             case REPEATED_WAGE, UNRECOGNIZED ->
-                "%s may repeat the wage that goes to the same destination as %s.".formatted(key, earlier);
+                "%s may repeat the wage of %s. %s"
+                        .formatted(key, earlier, finding.getCause())
+                        .strip();
             case CHANGED_RUN ->
                 finding.hasEarlier()
                         ? "%s belongs to the pay run %s, so this run can neither count nor cancel it. Remove the row."
@@ -60,6 +57,21 @@ public final class PayFileTexts {
                                 .strip();
             case TOO_LATE -> "%s cannot correct %s. %s".formatted(key, earlier, finding.getCause());
         };
+    }
+
+    private static String describeEarlier(PayFileFinding finding) {
+        return finding.getEarlier().getIdempotencyKey()
+                + (finding.getIsSameFile()
+                        ? " in the same file"
+                        : finding.getEarlierPayRunId().isEmpty()
+                                ? ", which is in no pay run"
+                                : " in the pay run " + finding.getEarlierPayRunId());
+    }
+
+    /** @param finding has the key of the payout that was to be reissued */
+    static String describeRepeatedReissue(PayFileFinding finding) {
+        return "A reissue of %s may repeat the wage of %s. If that payout has paid the wage, write this one off. Otherwise pay a file with this key in replaces, and confirm its finding."
+                .formatted(finding.getIdempotencyKey(), describeEarlier(finding));
     }
 
     /** Returns how a program that has declared no file gets past a finding of {@code kind}. */

@@ -46,6 +46,14 @@ final class PayoutAdmission {
             @Nullable WriteAdmission admission,
             @Nullable RouterError refusal) {}
 
+    enum Mode {
+        PAYOUTS,
+        /** The router has derived the payouts from stored ones, so they need no approval. */
+        REISSUES,
+        /** As {@link #REISSUES}, but only the comparison runs, and it stores nothing. */
+        REISSUE_DRY_RUN
+    }
+
     static final RouterError RUN_REQUIRED =
             RouterError.create(ErrorCode.INVALID_REQUEST, PaySchedules.RUN_REQUIRED, "pay_run_id");
 
@@ -57,24 +65,24 @@ final class PayoutAdmission {
     private final WriteDispatcher writes;
     private final String employer;
     private final int homeShard;
-    private final boolean areReissues;
+    private final Mode mode;
     private final List<Verdict> verdicts;
     private final SequencedMap<String, List<Integer>> indexesByRun = new LinkedHashMap<>();
     private final List<Integer> indexesWithoutRun = new ArrayList<>(0);
+    private final List<Integer> reissueIndexes = new ArrayList<>(0);
 
-    /** Calls {@code callback} with a verdict for each payout, at once if all are of the employer default and have no run. */
+    /** Calls {@code callback} with a verdict for each payout, at once if none needs the home shard. */
     static void admitPayouts(
             Environment environment,
             ControlClient control,
             WriteDispatcher writes,
             List<PayoutSubmission> payouts,
             boolean allowsRepeatedWages,
-            boolean areReissues,
+            Mode mode,
             Consumer<List<Verdict>> callback) {
         String firstEmployer = getEmployer(payouts.getFirst());
         if (payouts.stream().allMatch(payout -> getEmployer(payout).equals(firstEmployer))) {
-            new PayoutAdmission(environment, control, writes, payouts, areReissues)
-                    .start(allowsRepeatedWages, callback);
+            new PayoutAdmission(environment, control, writes, payouts, mode).start(allowsRepeatedWages, callback);
             return;
         }
         Map<String, List<Integer>> indexesByEmployer = IntStream.range(0, payouts.size())
@@ -83,7 +91,7 @@ final class PayoutAdmission {
                         index -> getEmployer(payouts.get(index)), TreeMap::new, Collectors.toList()));
         Map<Integer, Verdict> merged = new TreeMap<>();
         for (List<Integer> indexes : indexesByEmployer.values()) {
-            new PayoutAdmission(environment, control, writes, Lists.transform(indexes, payouts::get), areReissues)
+            new PayoutAdmission(environment, control, writes, Lists.transform(indexes, payouts::get), mode)
                     .start(allowsRepeatedWages, verdicts -> {
                         Streams.forEachPair(indexes.stream(), verdicts.stream(), merged::put);
                         if (merged.size() == payouts.size()) {
@@ -97,17 +105,14 @@ final class PayoutAdmission {
         return Employers.parseEmployer(payout.request().getIdempotencyKey());
     }
 
-    /**
-     * @param payouts are all of one employer
-     * @param areReissues whether the router has derived them from stored payouts, so that they need no approval
-     */
+    /** @param payouts are all of one employer */
     private PayoutAdmission(
             Environment environment,
             ControlClient control,
             WriteDispatcher writes,
             List<PayoutSubmission> payouts,
-            boolean areReissues) {
-        this.areReissues = areReissues;
+            Mode mode) {
+        this.mode = mode;
         this.environment = environment;
         this.control = control;
         this.writes = writes;
@@ -124,11 +129,18 @@ final class PayoutAdmission {
                         .computeIfAbsent(payout.payRunId(), _ -> new ArrayList<>())
                         .add(verdicts.size());
             }
-            if (refusal == null && payout.payRunId().isEmpty() && !employer.equals(Employers.DEFAULT)) {
+            if (refusal == null && payout.payRunId().isEmpty() && needsPaymentClaims()) {
                 indexesWithoutRun.add(verdicts.size());
             }
-            verdicts.add(new Verdict(payout, areReissues && refusal == null ? REISSUE : null, refusal));
+            if (refusal == null && mode != Mode.PAYOUTS) {
+                reissueIndexes.add(verdicts.size());
+            }
+            verdicts.add(new Verdict(payout, mode != Mode.PAYOUTS && refusal == null ? REISSUE : null, refusal));
         }
+    }
+
+    private boolean needsPaymentClaims() {
+        return !employer.equals(Employers.DEFAULT) && mode != Mode.REISSUE_DRY_RUN;
     }
 
     private @Nullable RouterError findCreationRefusal(PayoutRequest request) {
@@ -144,7 +156,7 @@ final class PayoutAdmission {
     }
 
     private void start(boolean allowsRepeatedWages, Consumer<List<Verdict>> callback) {
-        if (indexesByRun.isEmpty() && employer.equals(Employers.DEFAULT)) {
+        if (indexesByRun.isEmpty() && reissueIndexes.isEmpty() && employer.equals(Employers.DEFAULT)) {
             callback.accept(verdicts);
             return;
         }
@@ -190,7 +202,7 @@ final class PayoutAdmission {
                 case Result.Failure<AdminReply>(RouterError error) ->
                     refuseAll(createUnavailable(error.message()).withBlocker(error.blocker()));
             }
-            if (employer.equals(Employers.DEFAULT)) {
+            if (!needsPaymentClaims()) {
                 callback.accept(verdicts);
             } else {
                 new PaymentClaimStep(environment, control, writes, verdicts).start(remainingMs.getAsLong(), callback);
@@ -211,6 +223,9 @@ final class PayoutAdmission {
         });
         indexesWithoutRun.forEach(index -> admission.addKeysWithoutRun(
                 verdicts.get(index).submission().request().getIdempotencyKey()));
+        reissueIndexes.forEach(index -> admission.addReissues(
+                WageClaims.create(verdicts.get(index).submission().request(), "")));
+        admission.setIsDryRun(mode == Mode.REISSUE_DRY_RUN);
         return AdminRequest.newBuilder()
                 .setPayFile(PayFileRequest.newBuilder().setEmployer(employer).setAdmit(admission))
                 .build();
@@ -229,11 +244,20 @@ final class PayoutAdmission {
         }
         reply.getConflictIndexesList()
                 .forEach(index -> refuse(indexesWithoutRun.get(index), PaymentClaimStep.RESERVED_KEY));
-        for (int index = 0; reply.getRequiresPayRun() && !areReissues && index < verdicts.size(); index++) {
+        for (int index = 0; reply.getRequiresPayRun() && mode == Mode.PAYOUTS && index < verdicts.size(); index++) {
             if (verdicts.get(index).submission().payRunId().isEmpty()) {
                 refuse(index, RUN_REQUIRED);
             }
         }
+        new TreeMap<>(reply.getRefusedReissuesMap())
+                .forEach((index, refused) -> refuse(
+                        reissueIndexes.get(index),
+                        refused.hasError()
+                                ? convertError(refused.getError())
+                                : RouterError.create(
+                                        ErrorCode.PRECONDITION_FAILED,
+                                        PayFileTexts.describeRepeatedReissue(refused.getFirstFinding()),
+                                        "")));
         Iterator<RunAdmission> runs = reply.getAdmissionsList().iterator();
         indexesByRun.values().forEach(indexes -> applyVerdict(runs.next(), indexes, reply.getEpoch()));
     }
@@ -294,7 +318,11 @@ final class PayoutAdmission {
                 ErrorCode.SHARD_UNAVAILABLE,
                 "A payout of %s needs the home shard %d. %s"
                         .formatted(
-                                employer.equals(Employers.DEFAULT) ? "a pay run" : "this employer", homeShard, cause),
+                                employer.equals(Employers.DEFAULT)
+                                        ? (mode == Mode.PAYOUTS ? "a pay run" : "a reissue")
+                                        : "this employer",
+                                homeShard,
+                                cause),
                 false,
                 environment.random());
     }
@@ -302,7 +330,9 @@ final class PayoutAdmission {
     private void refuseAll(RouterError refusal) {
         for (int index = 0; index < verdicts.size(); index++) {
             Verdict verdict = verdicts.get(index);
-            boolean needsHome = !verdict.submission().payRunId().isEmpty() || !employer.equals(Employers.DEFAULT);
+            boolean needsHome = !verdict.submission().payRunId().isEmpty()
+                    || !employer.equals(Employers.DEFAULT)
+                    || mode != Mode.PAYOUTS;
             if (needsHome && verdict.refusal() == null) {
                 refuse(index, refusal);
             }

@@ -20,6 +20,7 @@ import dev.payoutdb.core.session.SessionToken;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.ShardMap;
 import dev.payoutdb.server.protocol.RelayNetwork;
+import dev.payoutdb.server.router.PayoutAdmission.Mode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -115,19 +116,34 @@ public final class Router {
             boolean allowsRepeatedWages,
             SessionToken token,
             Consumer<BatchResponse<WrittenPayout>> callback) {
-        submitPayouts(payouts, allowsRepeatedWages, false, token, callback);
+        submitPayouts(payouts, allowsRepeatedWages, Mode.PAYOUTS, token, callback);
     }
 
     /** As {@link #submitPayouts}, for requests that repeat stored payouts. An approval threshold does not apply to them again. */
     public void submitReissues(
             List<PayoutSubmission> reissues, SessionToken token, Consumer<BatchResponse<WrittenPayout>> callback) {
-        submitPayouts(reissues, false, true, token, callback);
+        submitPayouts(reissues, false, Mode.REISSUES, token, callback);
+    }
+
+    /** Calls {@code callback} with the error, if any, that {@link #submitReissues} would get from the comparison of each of {@code reissues}. */
+    public void compareReissues(List<PayoutSubmission> reissues, Consumer<List<Optional<RouterError>>> callback) {
+        checkBatchSize(reissues.size());
+        PayoutAdmission.admitPayouts(
+                environment,
+                control,
+                writes,
+                reissues,
+                false,
+                Mode.REISSUE_DRY_RUN,
+                verdicts -> callback.accept(verdicts.stream()
+                        .map(verdict -> Optional.ofNullable(verdict.refusal()))
+                        .toList()));
     }
 
     private void submitPayouts(
             List<PayoutSubmission> payouts,
             boolean allowsRepeatedWages,
-            boolean areReissues,
+            Mode mode,
             SessionToken token,
             Consumer<BatchResponse<WrittenPayout>> callback) {
         checkBatchSize(payouts.size());
@@ -135,12 +151,11 @@ public final class Router {
         long startMs = environment.loop().monotonicMillis();
         BatchWrite write = new BatchWrite(
                 environment, writes, this::createRead, token, payouts.size(), callback.andThen(this::recordShards));
-        PayoutAdmission.admitPayouts(
-                environment, control, writes, payouts, allowsRepeatedWages, areReissues, verdicts -> {
-                    long elapsedMs = environment.loop().monotonicMillis() - startMs;
-                    // An admission that has timed out must leave time for the payouts without a run.
-                    write.start(verdicts, Math.max(timeoutMs - elapsedMs, Math.ceilDiv(timeoutMs, 4)));
-                });
+        PayoutAdmission.admitPayouts(environment, control, writes, payouts, allowsRepeatedWages, mode, verdicts -> {
+            long elapsedMs = environment.loop().monotonicMillis() - startMs;
+            // An admission that has timed out must leave time for the payouts without a run.
+            write.start(verdicts, Math.max(timeoutMs - elapsedMs, Math.ceilDiv(timeoutMs, 4)));
+        });
     }
 
     private void recordShards(BatchResponse<WrittenPayout> response) {

@@ -7,6 +7,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.StoredAccount;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.session.SessionToken;
+import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.PayoutPage;
 import dev.payoutdb.server.router.ReadOptions;
@@ -76,19 +77,39 @@ public final class Session {
 
     /** Submits payouts as new wages, so that only their keys and cancelled runs can refuse them. */
     public void submitPayouts(List<PayoutSubmission> submissions, Consumer<List<Result<WrittenPayout>>> onResults) {
-        submitPayouts(submissions, true, false, onResults);
+        submitPayouts(
+                submissions,
+                false,
+                (target, token, onResponse) -> target.submitPayouts(submissions, true, token, onResponse),
+                onResults);
     }
 
     /** Submits rows without a waiver. The home shard may set {@code replaces} in those of a correction. */
     public void submitFileRows(
             List<PayoutSubmission> rows, boolean isCorrection, Consumer<List<Result<WrittenPayout>>> onResults) {
-        submitPayouts(rows, false, isCorrection, onResults);
+        submitPayouts(
+                rows,
+                isCorrection,
+                (target, token, onResponse) -> target.submitPayouts(rows, false, token, onResponse),
+                onResults);
+    }
+
+    public void submitReissues(List<PayoutSubmission> reissues, Consumer<List<Result<WrittenPayout>>> onResults) {
+        submitPayouts(
+                reissues,
+                false,
+                (target, token, onResponse) -> target.submitReissues(reissues, token, onResponse),
+                onResults);
+    }
+
+    private interface SubmissionCall {
+        void sendBatch(Router target, SessionToken token, Consumer<BatchResponse<WrittenPayout>> onResponse);
     }
 
     private void submitPayouts(
             List<PayoutSubmission> submissions,
-            boolean allowsRepeatedWages,
             boolean isCorrection,
+            SubmissionCall call,
             Consumer<List<Result<WrittenPayout>>> onResults) {
         List<PayoutRequest> requests =
                 submissions.stream().map(PayoutSubmission::request).toList();
@@ -96,27 +117,26 @@ public final class Session {
             List<WriteHistory.Attempt> attempts = requests.stream()
                     .map(request -> clients.writes.recordAttempt(request, isCorrection))
                     .toList();
-            target.submitPayouts(
-                    submissions, allowsRepeatedWages, demand.options().token(), response -> {
-                        checkBatchOrder(response.results());
-                        for (int index = 0; index < requests.size(); index++) {
-                            Result<WrittenPayout> result = response.results().get(index);
-                            checkResult("write", requests.get(index).getIdempotencyKey(), result, demand);
-                            switch (result) {
-                                case Result.Success<WrittenPayout>(WrittenPayout written) -> {
-                                    clients.writes.recordSuccess(attempts.get(index), written);
-                                    checker.checkShownPayout(written.payout(), response.token());
-                                    checkReplay(written.payout(), demand);
-                                    checker.checkTokenAccepted(
-                                            written.payout().getEvidence().getAccountId(), demand);
-                                }
-                                case Result.Failure<WrittenPayout>(RouterError error) ->
-                                    clients.writes.recordFailure(attempts.get(index), error);
-                            }
+            call.sendBatch(target, demand.options().token(), response -> {
+                checkBatchOrder(response.results());
+                for (int index = 0; index < requests.size(); index++) {
+                    Result<WrittenPayout> result = response.results().get(index);
+                    checkResult("write", requests.get(index).getIdempotencyKey(), result, demand);
+                    switch (result) {
+                        case Result.Success<WrittenPayout>(WrittenPayout written) -> {
+                            clients.writes.recordSuccess(attempts.get(index), written);
+                            checker.checkShownPayout(written.payout(), response.token());
+                            checkReplay(written.payout(), demand);
+                            checker.checkTokenAccepted(
+                                    written.payout().getEvidence().getAccountId(), demand);
                         }
-                        acceptToken(demand, response.token());
-                        onResults.accept(response.results());
-                    });
+                        case Result.Failure<WrittenPayout>(RouterError error) ->
+                            clients.writes.recordFailure(attempts.get(index), error);
+                    }
+                }
+                acceptToken(demand, response.token());
+                onResults.accept(response.results());
+            });
         });
     }
 

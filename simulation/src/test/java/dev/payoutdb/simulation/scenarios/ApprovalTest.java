@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.EmployerSettings;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileRequest;
+import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.RunHoldView;
 import dev.payoutdb.core.proto.StoredRunHold;
@@ -275,7 +276,10 @@ class ApprovalTest extends HoldScenario {
         String usedKey = RUN + ":dan-v2";
         payRows(List.of(
                 createWage("dan", 50, "5550201").createRow(Employers.toStoredId(EMPLOYER, "december"), usedKey)));
-        payRows(createEmployerRows(RUN, DAN, EVE));
+        assertThat(runClient(createClient(declareRun(RUN, 1, 31, RunType.REGULAR), createEmployerRows(RUN, DAN, EVE))
+                                .setEmployerSettings(SETTINGS))
+                        .countCommittedRows())
+                .isEqualTo(2);
         this.<Object>awaitResult(
                 onResults -> createSession().submitFileRows(createAmendment(DAN, "-v2"), false, onResults::accept));
 

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.PayoutSubmission;
+import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.server.router.ErrorCode;
@@ -175,7 +176,10 @@ class HeldKeyTest extends HoldScenario {
         List<PayoutSubmission> bonus =
                 List.of(ANN.withAmount(5).withAccountNumber("5550999").createRow("bonuses", USED_KEY));
         List<PayoutSubmission> amendment = holdAmendableWage();
-        assertThat(runClient(createClient(bonus).killAfterRows(0)).isAdmitted()).isTrue();
+        assertThat(runClient(createClient(declareRun("bonuses", 1, 31, RunType.BONUS), bonus)
+                                .killAfterRows(0))
+                        .isAdmitted())
+                .isTrue();
         cancelRun("bonuses");
 
         runClient(createClient(declareRun("friday"), amendment).killAfterRows(0));

@@ -90,7 +90,7 @@ class PayFileCorrectionTest extends PayFileScenario {
         pay(declareRun("january"), ANN, BOB);
         cancelRun("retry");
 
-        assertFindings(tryPay(declareRun("retry"), ANN.withAmount(1), BOB), Kind.REPEATED_WAGE);
+        assertFindings(tryPay(declareRun("retry"), ANN.withAmount(1), BOB), Kind.REPEATED_WAGE, Kind.REPEATED_WAGE);
     }
 
     @Test
@@ -103,7 +103,7 @@ class PayFileCorrectionTest extends PayFileScenario {
         assertPaymentCount(1, ANN);
         cancelRun("january");
 
-        assertFindings(tryPay(declareRun("v2"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareRun("v2", 1, 31, RunType.REGULAR), ANN.withAmount(1)), Kind.CANCELLED_RUN);
     }
 
     @Test
@@ -120,7 +120,7 @@ class PayFileCorrectionTest extends PayFileScenario {
             assertFindings(
                     runClient(createClient(
                             declaration, List.of(BOB.createRow(declaration.getPayRunId(), BOB.deriveKey("january"))))),
-                    Kind.CANCELLED_RUN);
+                    declaration.getCorrectsCount() > 0 ? Kind.TOO_LATE : Kind.CANCELLED_RUN);
         }
         assertPaymentCount(1, BOB);
     }
@@ -204,7 +204,9 @@ class PayFileCorrectionTest extends PayFileScenario {
 
         assertFindings(tryPay(declareRun("v2"), ANN.withAccountNumber("5550199")), Kind.CANCELLED_RUN);
         closeRun("january", "");
-        pay(declareRun("v2"), ANN.withAccountNumber("5550199"));
+        assertFindings(tryPay(declareRun("v2"), ANN.withAccountNumber("5550199")), Kind.REPEATED_WAGE);
+        advanceClocks(10 * DAY_MS);
+        pay(declareRun("v2", 32, 59, RunType.REGULAR), ANN.withAccountNumber("5550199"));
     }
 
     @Test
@@ -231,14 +233,20 @@ class PayFileCorrectionTest extends PayFileScenario {
     @Test
     void refusesACorrectionOfTwoRunsIfEitherHasPaidTheWage() {
         startPayroll(1);
-        admit(declareRun("second"), ANN.withAmount(7), BOB.withAmount(7));
-        cancelPartlyPaidRun("first", ANN, BOB);
+        admit(declareRun("first"), ANN, BOB);
+        admit(declareRun("second").setAllowRepeatedWages(true), ANN.withAmount(7), BOB.withAmount(7));
+        submitRows("first", ANN);
+        awaitState(ANN.deriveKey("first"), PayoutState.PAID);
+        setOutboxesPaused(true);
+        submitRows("first", BOB);
+        cancelRun("first");
+        setOutboxesPaused(false);
         cancelRun("second");
 
         assertFindings(tryPay(declareCorrection("final", "second").addCorrects("first"), ANN, BOB), Kind.TOO_LATE);
         pay(declareCorrection("final", "second").addCorrects("first"), BOB);
 
-        assertFindings(tryPay(declareCorrection("again", "first"), BOB.withAmount(9)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("again", "first"), BOB.withAmount(9)), Kind.TOO_LATE);
         assertPaymentCount(1, ANN, BOB);
     }
 
@@ -248,12 +256,13 @@ class PayFileCorrectionTest extends PayFileScenario {
         cancelPartlyPaidRun("january", ANN, BOB);
         admit(declareCorrection("v2", "january"), BOB.withAmount(2));
         closeRun("january", "v2");
-        Outcome withoutRun =
-                runClient(createClient(declareRun(""), List.of(BOB.withAmount(2).createRow("", BOB.deriveKey("v2")))));
+        Outcome withoutRun = runClient(createClient(
+                declareRun("", 1, 31, RunType.REGULAR),
+                List.of(BOB.withAmount(2).createRow("", BOB.deriveKey("v2")))));
         // Its payout replaces nothing, so the file must not count it as a correction.
         assertThat(withoutRun.reply().getFile().getCorrectionCount()).isZero();
 
-        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.TOO_LATE);
         assertPaymentCount(1, BOB);
     }
 
@@ -270,7 +279,7 @@ class PayFileCorrectionTest extends PayFileScenario {
                         BOB.withAmount(2).createRow("january", "1"),
                         ANN.withAmount(3).createRow("january", "2"))));
 
-        assertFindings(renumbered, Kind.REASSIGNED_KEY, Kind.REASSIGNED_KEY);
+        assertFindings(renumbered, Kind.REASSIGNED_KEY, Kind.REPEATED_WAGE, Kind.REASSIGNED_KEY, Kind.REPEATED_WAGE);
         assertPaymentCount(1, ANN);
     }
 
@@ -282,15 +291,15 @@ class PayFileCorrectionTest extends PayFileScenario {
 
         pay(declareCorrection("v2", "january"), BOB.withAmount(2));
 
-        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.TOO_LATE);
         // This stores the original, which a further correction could replace.
         pay(declareRun("january"), BOB);
-        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB.withAmount(3)), Kind.TOO_LATE);
         assertFindings(
                 runClient(createClient(
                         declareRun("v3"),
                         List.of(BOB.withAmount(3).createRow("v3", "again").withReplaces(BOB.deriveKey("january"))))),
-                Kind.CANCELLED_RUN);
+                Kind.TOO_LATE);
         assertPaymentCount(1, BOB);
     }
 

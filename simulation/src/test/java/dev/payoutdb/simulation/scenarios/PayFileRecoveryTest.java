@@ -83,7 +83,7 @@ class PayFileRecoveryTest extends PayFileScenario {
         pay(declareRun("january"), ANN, BOB);
         cluster.getNodes(OTHER_SHARD).forEach(Machine::crash);
 
-        admit(declareRun("bonus"), ANN.withAmount(1), BOB.withAmount(1));
+        admit(declareRun("bonus", 1, 31, RunType.BONUS), ANN.withAmount(1), BOB.withAmount(1));
     }
 
     @SeededTest
@@ -252,7 +252,7 @@ class PayFileRecoveryTest extends PayFileScenario {
         restoreCluster(backups);
         advanceClocks(10 * DAY_MS);
         setOutboxesPaused(true);
-        pay(declareRun("january"), BOB, ANN);
+        pay(declareRun("january", 1, 31, RunType.REGULAR), BOB, ANN);
         cancelRun("january");
         setOutboxesPaused(false);
     }

@@ -29,7 +29,7 @@ class PayFileTest extends PayFileScenario {
         startPayroll(1);
         runClient(createClient(declareRun("january"), ANN, BOB).killAfterRows(1));
 
-        Outcome retry = tryPay(declareRun("retry"), ANN.withAmount(1), BOB);
+        Outcome retry = tryPay(declareRun("retry", 1, 31, RunType.REGULAR), ANN.withAmount(1), BOB);
 
         assertFindings(retry, Kind.REPEATED_WAGE);
         assertThat(retry.reply().getFindings(0).getEarlierPayRunId()).isEqualTo("january");
@@ -141,9 +141,9 @@ class PayFileTest extends PayFileScenario {
                 .isTrue();
 
         advanceClocks(DAY_MS * 7 / 2);
-        assertFindings(tryPay(declareRun("second"), ANN), Kind.REPEATED_WAGE);
+        assertFindings(tryPay(declareRun("second", 8, 14, RunType.REGULAR), ANN), Kind.REPEATED_WAGE);
         advanceClocks(DAY_MS);
-        pay(declareRun("second"), ANN);
+        pay(declareRun("second", 8, 14, RunType.REGULAR), ANN);
     }
 
     @Test
@@ -206,11 +206,14 @@ class PayFileTest extends PayFileScenario {
         assertFindings(tryPay(declareRun("again"), last), Kind.REPEATED_WAGE);
         assertFindings(tryPay(declareRun("again", 1, 31, RunType.REGULAR), last.withAmount(5)), Kind.REPEATED_WAGE);
         assertFindings(tryPay(declareRun("january").setAddRows(true), last.withAccountId("other")), Kind.REPEATED_WAGE);
-        assertFindings(tryPay(declareRun("january").setAddRows(true), last.withSplit("case039")), Kind.RESPELLED_KEY);
+        assertFindings(
+                tryPay(declareRun("january").setAddRows(true), last.withSplit("case039")),
+                Kind.REPEATED_WAGE,
+                Kind.RESPELLED_KEY);
         Wage bonus = last.withAmount(9);
         assertFindings(
                 runClient(createClient(
-                        declareRun("slips"),
+                        declareRun("slips", 1, 31, RunType.BONUS),
                         List.of(
                                 bonus.withAccountId("other").createRow("slips", "slip-a"),
                                 bonus.createRow("slips", "slip-b"),
@@ -266,7 +269,7 @@ class PayFileTest extends PayFileScenario {
     void comparesASubmittedRowThatDiffersFromTheAdmittedOne() {
         startPayroll(1);
         pay(declareRun("january"), ANN);
-        admit(declareRun("bonus"), ANN.withAmount(1));
+        admit(declareRun("bonus", 1, 31, RunType.BONUS), ANN.withAmount(1));
 
         assertError(submitRows("bonus", ANN).getFirst(), ErrorCode.PRECONDITION_FAILED);
     }
@@ -310,8 +313,9 @@ class PayFileTest extends PayFileScenario {
 
         advanceClocks(35 * DAY_MS);
         cluster.runFor(61_000);
-        // The destination's row, the rerun's page and both files' entries in the expiry queue are gone.
-        assertThat(countHomeRows()).isEqualTo(admittedRowCount - 4);
+        // The rows of the destination and the account, the rerun's page and both files' entries in the expiry queue are
+        // gone.
+        assertThat(countHomeRows()).isEqualTo(admittedRowCount - 5);
         pay(declareRun("january"), ANN);
         assertPaymentCount(1, ANN);
     }

@@ -82,8 +82,15 @@ final class WriteOperation {
                         traffic.getPayoutShards(Arrays.stream(remaining)),
                         batch ? "/v1/payout-batches" : "/v1/payouts",
                         session.getToken(),
-                        batch ? Map.of("payouts", requests) : requests.getFirst(),
+                        batch ? createBatch(requests) : requests.getFirst(),
                         reply -> handleReply(reply, sentMicros));
+    }
+
+    /** A hot account is paid so often that two of its random amounts are equal, which would be a finding in a run. */
+    private Map<String, Object> createBatch(List<Object> requests) {
+        return payRunId == null
+                ? Map.of("payouts", requests)
+                : Map.of("payouts", requests, "allow_repeated_wages", true);
     }
 
     private void handleReply(Reply reply, long sentMicros) {

@@ -60,6 +60,11 @@ final class Corrections {
         }
     }
 
+    /** Returns whether {@code claim}, if its file corrects a run, was admitted without a stopped wage. */
+    static boolean isUnmatched(WageClaim claim) {
+        return claim.getWageKey().isEmpty() && claim.getReplaces().isEmpty();
+    }
+
     private ByteString getAccountKey(String payRunId, WageClaim row) {
         return book.getTermKey("original", payRunId, row.getAccountId(), row.getSplit());
     }

@@ -79,8 +79,12 @@ final class FileExpiry {
     }
 
     /** The entry of a deleted file is gone, and reads as file 0, which does not exist. */
+    static PayFileId readQueuedId(HomeRows rows, long queueIndex) {
+        return Protos.parse(PayFileId.parser(), rows.getRow(createQueueKey(queueIndex)));
+    }
+
     private QueuedFile readQueuedFile(long queueIndex) {
-        PayFileId id = Protos.parse(PayFileId.parser(), homes.rows.getRow(createQueueKey(queueIndex)));
+        PayFileId id = readQueuedId(homes.rows, queueIndex);
         return new QueuedFile(homes.getHome(id.getEmployer()), id.getNumber());
     }
 

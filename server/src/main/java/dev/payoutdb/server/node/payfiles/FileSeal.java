@@ -129,6 +129,11 @@ final class FileSeal {
         }
 
         @Override
+        public boolean hasConfirmation() {
+            return !request.getConfirmation().isEmpty();
+        }
+
+        @Override
         public void reportOverlap(WageClaim tentative) {
             home.seals().findSeal(tentative).ifPresent(FileSeal.this::orderWith);
         }
@@ -152,6 +157,7 @@ final class FileSeal {
             file = book.putFile(stored.toBuilder()
                     .setState(State.COMPARING)
                     .setAttempt(stored.getAttempt() + 1)
+                    .setAccountIndexedAttempt(stored.getAttempt() + 1)
                     .setFollowsLoss(home.homes().wageImport.followsLoss())
                     .clearFindingCount()
                     .clearFindingPageCount()

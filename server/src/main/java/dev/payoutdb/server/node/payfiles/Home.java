@@ -4,6 +4,7 @@ import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredRunFiles;
+import dev.payoutdb.core.proto.StoredRunHold;
 import dev.payoutdb.server.node.shard.ShardContext;
 
 /** The parts that decide about one employer's files, during one epoch of its home shard's primary. Their state is in {@link Homes}. */
@@ -21,12 +22,26 @@ final class Home {
         book = new PayFileBook(homes.rows, homes.cache, employer);
         seals = new RunningSeals(homes.seals, book);
         index = new ClaimIndex(
-                book,
-                homes.context::getWallClockMs,
-                claim -> seals.findSeal(claim).isPresent());
+                book, this::isExpired, claim -> seals.findSeal(claim).isPresent());
         corrections = new Corrections(book, index);
 
         cancellations = new CancellationIndexer(homes, book, index, corrections, seals);
+    }
+
+    /** The retention of an admitted file's claims begins when it is paid, which an approval can delay without limit. */
+    private boolean isExpired(StoredPayFile file) {
+        long oldestTimeMs = context().getWallClockMs() - ClaimIndex.RETENTION_MS;
+        if (FileHold.getPlannedTimeMs(file) >= oldestTimeMs) {
+            return false;
+        }
+        if (!file.hasHold()) {
+            return true;
+        }
+        StoredRunHold hold = holds().getBook().getHold(file.getDeclaration().getPayRunId());
+        return HoldBook.findRelease(hold, file.getHold().getId())
+                .map(release -> release.getReleasedAtMs() < oldestTimeMs)
+                .orElseGet(() -> hold.hasCancelledBy()
+                        || !hold.getOpenIdsList().contains(file.getHold().getId()));
     }
 
     ShardContext context() {

@@ -51,10 +51,11 @@ final class PageReader {
         pages.add(page);
         nextRowIndex += rows.size();
         boolean hasAccountClaims = book.getEmployer().getHasAccountClaims();
-        List<ByteString> keys = new ArrayList<>(3 * rows.size());
+        List<ByteString> keys = new ArrayList<>(4 * rows.size());
         for (WageClaim row : rows) {
             keys.add(book.getManifestKey(row.getIdempotencyKey()));
             keys.add(book.getDestinationKey(row));
+            keys.add(book.getAccountKey(row));
             if (hasAccountClaims) {
                 keys.add(book.getDestinationKey(WageClaims.locateByAccount(row)));
             }

@@ -300,6 +300,12 @@ final class PayFileBook {
         return createClaimsKey(HomeTable.EXPIRING_KEY_PREFIX, 'd', row.getDestinationHash());
     }
 
+    /** Accounts that differ only in their spelling share a key. */
+    ByteString getAccountKey(WageClaim row) {
+        return createClaimsKey(
+                HomeTable.EXPIRING_KEY_PREFIX, 'a', ByteString.copyFromUtf8(WageClaims.normalizeAccountId(row)));
+    }
+
     /** Returns the key of the claims that share {@code parts}. The first names the index, and none has a control character. */
     ByteString getTermKey(String... parts) {
         byte[] hash = Hashing.sha256()

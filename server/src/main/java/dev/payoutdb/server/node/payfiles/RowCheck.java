@@ -14,6 +14,7 @@ import dev.payoutdb.core.proto.WageQuery.Lookup;
 import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
 import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.core.proto.WageReply.Wage;
+import dev.payoutdb.server.node.payfiles.ClaimIndex.Bucket;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Candidates;
 import dev.payoutdb.server.node.payfiles.ClaimIndex.Claims;
 import dev.payoutdb.server.node.payfiles.Corrections.Match;
@@ -22,12 +23,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,9 @@ final class RowCheck {
 
         FileHold getHold();
 
+        /** Returns whether the seal may admit the file despite its findings. */
+        boolean hasConfirmation();
+
         /** Reports that a row may be the same wage, or has the same key, as a claim of another file that is being compared. */
         void reportOverlap(WageClaim tentative);
     }
@@ -65,6 +71,8 @@ final class RowCheck {
     /** The stopped row of a cancelled run that this row pays, by a match or by its own {@code replaces}. */
     private @Nullable WageClaim original;
 
+    private String originalRunId = "";
+
     /** The rows of the other corrected runs that may be the same wage, each with the answer of the account's shard. */
     private final Map<Match, WageReply.Result> otherVersions = new LinkedHashMap<>(0);
 
@@ -73,10 +81,21 @@ final class RowCheck {
 
     private final List<String> storedOriginalKeys = new ArrayList<>(0);
 
-    /** The row's chain of replacements, and the runs whose rows at its destination it has accounted for. */
+    /** The row's chain of replacements. */
     private Set<String> chainKeys = Set.of();
 
+    /** The runs of the payouts that the row's own {@code replaces} names. */
+    private Set<String> chainRunIds = Set.of();
+
+    /** The corrected runs whose rows at its destination it has accounted for. */
     private Set<String> exemptRunIds = Set.of();
+
+    /** The payouts of that chain, and a corrected row that has none. */
+    private final List<WageClaim> chainMembers = new ArrayList<>(0);
+
+    /** Why each other correction of the wage that has a payout cannot be replaced, by its key. */
+    private final Map<String, String> refusalsByRivalKey = new HashMap<>(0);
+
     /** The held row of the same run that this row replaces, with its hold. */
     private @Nullable WageClaim amended;
 
@@ -120,11 +139,13 @@ final class RowCheck {
         if (match != null) {
             addOwnKeyQuestion(match, questions);
         }
+        addRivalQuestions(match == null ? row.getReplaces() : match.original().getIdempotencyKey(), questions);
         questions.add(new Question(lookup, this::receiveChain));
         if (match != null) {
             for (Match version : home.corrections()
                     .reserveOtherVersions(claim, match, getDeclaration().getCorrectsList())) {
                 addOwnKeyQuestion(version, questions);
+                addRivalQuestions(version.original().getIdempotencyKey(), questions);
                 questions.add(new Question(
                         lookup.toBuilder()
                                 .setIdempotencyKey(version.getChainKey())
@@ -151,6 +172,27 @@ final class RowCheck {
                 }
             }));
         }
+    }
+
+    /** The correction of a row without a payout replaces nothing, so the original's chain does not show it. */
+    private void addRivalQuestions(String originalKey, List<Question> questions) {
+        home.corrections()
+                .streamCorrectors(originalKey)
+                .filter(book::isAdmitted)
+                .map(WageClaim::getIdempotencyKey)
+                .filter(key -> !key.equals(row.getIdempotencyKey()))
+                .distinct()
+                .forEach(key -> questions.add(new Question(
+                        Lookup.newBuilder()
+                                .setIdempotencyKey(key)
+                                .setAccountId(row.getAccountId())
+                                .setReplacementKey(row.getIdempotencyKey())
+                                .build(),
+                        result -> {
+                            if (!result.getRefusal().isEmpty()) {
+                                refusalsByRivalKey.put(key, result.getRefusal());
+                            }
+                        })));
     }
 
     private StoredRunHold getRunHold() {
@@ -214,8 +256,9 @@ final class RowCheck {
                     .setIsRejected(!replacementRefusal.isEmpty())
                     .setOriginalPayRunId(chain.isEmpty() ? "" : chain.getFirst().getPayRunId())
                     .build();
-            exemptRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
-            exemptRunIds.remove("");
+            joinChain(chain.stream().map(Wage::getClaim));
+            chainRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
+            chainRunIds.remove("");
             findRivalCorrections(row.getReplaces());
             if (isValid && book.getRun(chain.getLast().getPayRunId()).hasCancelledBy()) {
                 Wage last = chain.getLast();
@@ -228,7 +271,8 @@ final class RowCheck {
             }
         } else if (result.getFound() || !match.isGuessed()) {
             chainKeys.add(match.original().getIdempotencyKey());
-            if (Stream.concat(Stream.of(match.original()), chain.stream().map(Wage::getClaim))
+            joinChain(Stream.concat(Stream.of(match.original()), chain.stream().map(Wage::getClaim)));
+            if (chainMembers.stream()
                     .anyMatch(member -> member.getDestinationHash().equals(row.getDestinationHash()))) {
                 exemptRunIds = new HashSet<>(getDeclaration().getCorrectsList());
             }
@@ -258,6 +302,15 @@ final class RowCheck {
             return "This account has no payout with that key.";
         }
         return amended == null ? result.getRefusal() : result.getAmendmentRefusal();
+    }
+
+    /** @param members begin with the oldest */
+    private void joinChain(Stream<WageClaim> members) {
+        members.forEach(chainMembers::add);
+        claim = claim.toBuilder()
+                .setWageFileNumber(
+                        index.findWageFileNumber(Lists.transform(chainMembers, WageClaim::getIdempotencyKey)))
+                .build();
     }
 
     /** A row that replaces a held one of its run amends it. That one must have a payout, or this row would be refused. */
@@ -295,6 +348,7 @@ final class RowCheck {
 
     private void setOriginal(WageClaim stopped, String payRunId) {
         original = stopped;
+        originalRunId = payRunId;
         StoredRunFiles corrected = book.getRun(payRunId);
         if ((corrected.getHasImportedClosure() || corrected.getHasUnlistedKeys()) && !hasFinding(Kind.TOO_LATE)) {
             addFinding(
@@ -387,12 +441,18 @@ final class RowCheck {
      * have been paid without its run or under another employer, where it replaces nothing.
      */
     private void findRivalCorrections(String originalKey) {
-        addCollision(
-                Kind.CANCELLED_RUN,
-                selectCounted(home.corrections()
-                        .streamCorrectors(originalKey)
-                        .filter(rival -> !rival.getIdempotencyKey().equals(row.getIdempotencyKey())
-                                && !chainKeys.contains(rival.getIdempotencyKey()))));
+        List<WageClaim> rivals = selectCounted(home.corrections()
+                .streamCorrectors(originalKey)
+                .filter(rival -> !rival.getIdempotencyKey().equals(row.getIdempotencyKey())
+                        && !chainKeys.contains(rival.getIdempotencyKey())));
+        for (WageClaim rival : rivals) {
+            String refusal = refusalsByRivalKey.get(rival.getIdempotencyKey());
+            if (refusal != null) {
+                addFinding(Kind.TOO_LATE, rival, book.getPayRunId(rival), "It has corrected this wage. " + refusal);
+                return;
+            }
+        }
+        addCollision(Kind.CANCELLED_RUN, rivals);
     }
 
     /** Compares the row with the index, and adds its claims. */
@@ -430,32 +490,60 @@ final class RowCheck {
         }
         index.addPermanent(manifest, claim);
         Candidates candidates = index.readCandidates(claim);
-        findCollisions(candidates, exemptRunIds);
-        if (attempt.hasAccountClaims()) {
-            // A correction is matched by its account, and may change the destination.
-            findCollisions(
-                    index.readCandidates(WageClaims.locateByAccount(claim)),
-                    getDeclaration().getCorrectsList());
-        }
-        findUnlinkedCorrection(candidates);
+        CollisionRules rules = createRules(claim, candidates);
+        findCollisions(candidates, rules);
+        findUnlinkedCorrection(candidates, rules);
         findUnexpectedRow();
+        if (hasFinding(Kind.TOO_LATE)) {
+            // Their advice is to confirm the row, which must be removed.
+            collisions.removeIf(collision -> collision.finding().getKind() == Kind.REPEATED_WAGE
+                    || collision.finding().getKind() == Kind.CANCELLED_RUN);
+        }
         index.addWage(candidates, claim);
+    }
+
+    private CollisionRules createRules(WageClaim compared, Candidates candidates) {
+        return new CollisionRules(
+                book,
+                compared,
+                attempt.getHold()::isInWindow,
+                other -> index.mayBeRenamed(compared, other, candidates));
     }
 
     /** An admitted row may have no payout, because its client was killed or its shard lost it. Another file may have paid it since. */
     private void findLaterRepetitions(WageClaim admitted) {
-        StoredPayFile admittedFile = book.getFile(admitted);
-        addCollision(
-                Kind.REPEATED_WAGE,
-                listRepeatedWages(index.readCandidates(claim).listClaims().stream()
-                        .filter(other -> book.isAdmitted(other)
-                                && other.getFileNumber() != admitted.getFileNumber()
-                                && book.getFile(other).getReleasedAtMs() >= admittedFile.getReleasedAtMs())
-                        .filter(other ->
-                                !book.getPayRunId(other).equals(getDeclaration().getPayRunId())
-                                        || getDeclaration().getPayRunId().isEmpty())
-                        .filter(other -> !isExempt(other))
-                        .toList()));
+        long admittedAtMs = book.getFile(admitted).getReleasedAtMs();
+        Predicate<WageClaim> isLater = other -> book.isAdmitted(other)
+                && other.getFileNumber() != admitted.getFileNumber()
+                && book.getFile(other).getReleasedAtMs() >= admittedAtMs
+                && !isExempt(other);
+        Candidates candidates = index.readCandidates(claim);
+        List<WageClaim> laterClaims =
+                candidates.listClaims().stream().filter(isLater).toList();
+        if (!laterClaims.isEmpty()) {
+            CollisionRules rules = createRules(
+                    claim.toBuilder()
+                            .setWageFileNumber(CollisionRules.getWageFileNumber(admitted))
+                            .build(),
+                    candidates);
+            addRepeatedWages(laterClaims, rules);
+            addCollision(
+                    Kind.CANCELLED_RUN,
+                    laterClaims.stream()
+                            .filter(other -> (Corrections.isUnmatched(admitted) || Corrections.isUnmatched(other))
+                                    && mayCorrectSameWage(
+                                            other, getDeclaration().getCorrectsList(), rules))
+                            .toList());
+        }
+        // With a link, the account's shard refuses the second replacement.
+        if (!admitted.getWageKey().isEmpty() && admitted.getReplaces().isEmpty()) {
+            addCollision(
+                    Kind.CANCELLED_RUN,
+                    home.corrections()
+                            .streamCorrectors(admitted.getWageKey())
+                            .filter(isLater)
+                            .toList());
+        }
     }
 
     /** The key is in another file, but may have no payout. So the row is compared like a new one, and keeps that file's link. */
@@ -497,6 +585,7 @@ final class RowCheck {
                             .setReplaces(other.getReplaces())
                             .setIsMatched(other.getIsMatched())
                             .setWageKey(other.getWageKey())
+                            .setWageFileNumber(other.getWageFileNumber())
                             .build());
             if (!attempt.getRun().hasCancelledBy()) {
                 findRivalCorrections(row.getIdempotencyKey());
@@ -504,30 +593,71 @@ final class RowCheck {
         }
     }
 
-    /** @param answeredRunIds the cancelled runs whose rows among the candidates this row has accounted for */
-    private void findCollisions(Candidates candidates, Collection<String> answeredRunIds) {
-        List<WageClaim> others = candidates.listClaims().stream()
-                .filter(other -> !isExempt(other))
-                .toList();
-        if (!others.isEmpty()) {
-            addCollision(Kind.REPEATED_WAGE, listRepeatedWages(others));
-            addCollision(
-                    Kind.RESPELLED_KEY,
-                    selectCounted(others.stream().filter(other -> CollisionRules.isRespelled(row, other))));
+    private void findCollisions(Candidates candidates, CollisionRules rules) {
+        Collection<WageClaim> claims = candidates.listClaims();
+        List<WageClaim> cancelled = listUnansweredCancellations(candidates.destination(), exemptRunIds);
+        if (attempt.hasAccountClaims()) {
+            Bucket unlocated = index.readDestination(WageClaims.locateByAccount(claim));
+            claims = Stream.concat(claims.stream(), unlocated.streamClaims())
+                    .distinct()
+                    .toList();
+            // A correction is matched by its account, and may change the destination.
+            if (cancelled.isEmpty()) {
+                cancelled =
+                        listUnansweredCancellations(unlocated, getDeclaration().getCorrectsList());
+            }
         }
-        List<WageClaim> cancelled = candidates.destination().stored().getCancelledClaimsList();
-        if (!cancelled.isEmpty() && row.getReplaces().isEmpty()) {
-            addCollision(
-                    Kind.CANCELLED_RUN,
-                    cancelled.stream()
-                            .filter(other -> !answeredRunIds.contains(book.getPayRunId(other))
-                                    && isUnansweredCancellation(other))
-                            .toList());
+        if (!claims.isEmpty()) {
+            List<String> cancelledRunIds = Lists.transform(cancelled, book::getPayRunId);
+            List<WageClaim> others = claims.stream()
+                    .filter(other -> !isExempt(other) && !isOtherRowOfCorrectedRun(other, rules))
+                    .toList();
+            // The finding about a cancelled run says what to do, and no option waives it.
+            addRepeatedWages(
+                    others.stream()
+                            .filter(other -> !cancelledRunIds.contains(book.getPayRunId(other))
+                                    && !rules.wasAdmittedBeside(other, chainMembers))
+                            .toList(),
+                    rules);
+            addCollision(Kind.RESPELLED_KEY, selectCounted(others.stream().filter(rules::isRespelled)));
+            findUnmatchedCorrections(others, rules);
         }
+        addCollision(Kind.CANCELLED_RUN, cancelled);
     }
 
-    /** A correction of a release before 0.7.0, or one whose file is lost, may be known only as a later payout to the destination. */
-    private void findUnlinkedCorrection(Candidates candidates) {
+    /** @param answeredRunIds the cancelled runs whose rows in {@code bucket} this row has accounted for */
+    private List<WageClaim> listUnansweredCancellations(Bucket bucket, Collection<String> answeredRunIds) {
+        List<WageClaim> cancelled = bucket.inline().stored().getCancelledClaimsList();
+        return cancelled.isEmpty() || !row.getReplaces().isEmpty()
+                ? List.of()
+                : cancelled.stream()
+                        .filter(other ->
+                                !answeredRunIds.contains(book.getPayRunId(other)) && isUnansweredCancellation(other))
+                        .toList();
+    }
+
+    /** A confirmed row that matched no stopped wage may have paid this one, with another split or account. */
+    private void findUnmatchedCorrections(List<WageClaim> others, CollisionRules rules) {
+        if (originalRunId.isEmpty() || hasFinding(Kind.TOO_LATE)) {
+            return;
+        }
+        addCollision(
+                Kind.CANCELLED_RUN,
+                selectCounted(others.stream()
+                        .filter(other -> !isOwn(other)
+                                && Corrections.isUnmatched(other)
+                                && mayCorrectSameWage(other, List.of(originalRunId), rules))),
+                "That row has corrected the same run without matching a wage.");
+    }
+
+    private boolean mayCorrectSameWage(WageClaim other, List<String> correctedRunIds, CollisionRules rules) {
+        return !Collections.disjoint(book.getFile(other).getDeclaration().getCorrectsList(), correctedRunIds)
+                && (rules.hasAccount(other)
+                        || (!rules.sharesRun(other) && other.getSplit().equals(row.getSplit())));
+    }
+
+    /** A correction of a release before 0.7.0, or one whose file is lost, may be known only as a later payout to the account or the destination. */
+    private void findUnlinkedCorrection(Candidates candidates, CollisionRules rules) {
         if (original == null || hasFinding(Kind.TOO_LATE)) {
             return;
         }
@@ -540,7 +670,11 @@ final class RowCheck {
                                 // original.
                                 && (book.getFile(other).getReleasedAtMs() >= originalAtMs
                                         || book.getPayRunId(other).isEmpty())
-                                && !isExempt(other))
+                                && (rules.hasDestination(other)
+                                        || other.getSplit().equals(row.getSplit()))
+                                && !isExempt(other)
+                                && !isOtherRowOfCorrectedRun(other, rules)
+                                && !chainRunIds.contains(book.getPayRunId(other)))
                         .toList());
     }
 
@@ -566,16 +700,33 @@ final class RowCheck {
 
     /** A row collides with neither its chain nor a correction of its run. Its run is then cancelled, and sends nothing. */
     private boolean isExempt(WageClaim other) {
-        return other.getIdempotencyKey().equals(row.getIdempotencyKey())
-                || chainKeys.contains(other.getIdempotencyKey())
-                || chainKeys.contains(other.getReplaces())
-                || other.getReplaces().equals(row.getIdempotencyKey())
+        return CollisionRules.isInChain(row, chainKeys, other)
                 || book.getFile(other)
                         .getDeclaration()
                         .getCorrectsList()
                         .contains(getDeclaration().getPayRunId())
-                || (!isOwn(other) && exemptRunIds.contains(book.getPayRunId(other)))
                 || correctsOtherWageOfSameRun(other);
+    }
+
+    /**
+     * Each row of a corrected run is matched by itself, or else its correction has a finding. But an equal row that another file added to
+     * the original's run may have paid the same wage.
+     */
+    private boolean isOtherRowOfCorrectedRun(WageClaim other, CollisionRules rules) {
+        String payRunId = book.getPayRunId(other);
+        if (isOwn(other) || !row.getReplaces().isEmpty()) {
+            return false;
+        }
+        boolean repeatsOriginal = match != null
+                && payRunId.equals(match.payRunId())
+                && book.getFile(other).getDeclaration().getAddRows()
+                && CollisionRules.getWageFileNumber(other) != claim.getWageFileNumber()
+                && other.getAccountId().equals(row.getAccountId())
+                && other.getSplit().equals(row.getSplit());
+        return !repeatsOriginal
+                && (exemptRunIds.contains(payRunId)
+                        || (!rules.hasDestination(other)
+                                && getDeclaration().getCorrectsList().contains(payRunId)));
     }
 
     /** Two wages that a cancelled run paid to one destination stay two wages, also if two files correct them. */
@@ -587,18 +738,26 @@ final class RowCheck {
                 && book.getFile(other).getDeclaration().getCorrectsList().contains(match.payRunId());
     }
 
-    private List<WageClaim> listRepeatedWages(List<WageClaim> others) {
+    private void addRepeatedWages(List<WageClaim> others, CollisionRules rules) {
         boolean isWaived = getDeclaration().getAllowRepeatedWages();
-        List<WageClaim> repeated = selectCounted(others.stream()
+        List<WageClaim> matches = others.stream()
                 // A file that is being compared must still see this one, unless it waives the finding too.
                 .filter(other -> !isWaived
                         || (!book.isAdmitted(other)
                                 && !book.getFile(other).getDeclaration().getAllowRepeatedWages()))
-                .filter(other -> CollisionRules.isRepeatedWage(
-                                book, claim, other, attempt.getHold().isInWindow(other))
-                        || followsLossOfRow(other)
-                        || meetsPartOfLostFile(other)));
-        return isWaived ? List.of() : repeated;
+                .filter(other -> rules.isRepeatedWage(other)
+                        || (rules.hasDestination(other)
+                                && !rules.sharesRun(other)
+                                && (followsLossOfRow(other) || meetsPartOfLostFile(other))))
+                .toList();
+        // Such a row is refused or a replay, whatever other seals decide. Waiting for each of them would take quadratic
+        // time.
+        boolean isDecided = !attempt.hasConfirmation() && matches.stream().anyMatch(book::isAdmitted);
+        List<WageClaim> repeated =
+                selectCounted(matches.stream().filter(other -> !isDecided || isOwn(other) || book.isAdmitted(other)));
+        if (!isWaived && !repeated.isEmpty()) {
+            addCollision(Kind.REPEATED_WAGE, repeated, rules.describeRepetition(findNewest(repeated)));
+        }
     }
 
     /** Whoever paid a lost wage again could not be warned, and the row's period may be lost. So any amount is a repetition. */
@@ -614,9 +773,7 @@ final class RowCheck {
                                         .getState()
                                         .getLedgers()
                                         .findDataLossTimeMs()
-                                        .orElse(Long.MAX_VALUE))
-                && (getDeclaration().getPayRunId().isEmpty()
-                        || !getDeclaration().getPayRunId().equals(book.getPayRunId(other)));
+                                        .orElse(Long.MAX_VALUE));
     }
 
     private boolean meetsPartOfLostFile(WageClaim other) {
@@ -660,15 +817,24 @@ final class RowCheck {
     }
 
     private void addCollision(Kind kind, List<WageClaim> claims) {
+        addCollision(kind, claims, "");
+    }
+
+    private static WageClaim findNewest(List<WageClaim> claims) {
+        return Collections.max(claims, Comparator.comparingLong(WageClaim::getFileNumber));
+    }
+
+    private void addCollision(Kind kind, List<WageClaim> claims, String cause) {
         if (claims.isEmpty() || hasFinding(kind)) {
             return;
         }
-        WageClaim newest = Collections.max(claims, Comparator.comparingLong(WageClaim::getFileNumber));
+        WageClaim newest = findNewest(claims);
         collisions.add(new Collision(
                 createFinding(kind)
                         .setEarlier(newest)
                         .setEarlierPayRunId(book.getPayRunId(newest))
                         .setIsSameFile(isOwn(newest))
+                        .setCause(cause)
                         .build(),
                 claims));
     }

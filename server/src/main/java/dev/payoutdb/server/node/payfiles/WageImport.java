@@ -202,6 +202,7 @@ final class WageImport {
         book.addPage(fileNumber, 0, claims);
         book.putFile(book.getFile(fileNumber).toBuilder()
                 .setState(State.ADMITTED)
+                .setAccountIndexedAttempt(0)
                 .setReleasedAtMs(
                         wages.stream().mapToLong(Wage::getCreatedAtMs).max().orElseThrow())
                 .setPreviousFileNumber(run.getLastFileNumber())

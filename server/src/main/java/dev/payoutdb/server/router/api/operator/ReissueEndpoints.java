@@ -16,6 +16,7 @@ import dev.payoutdb.server.router.BatchResponse;
 import dev.payoutdb.server.router.ReadOptions;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.Router;
+import dev.payoutdb.server.router.RouterError;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.server.router.api.http.ApiLimits;
 import dev.payoutdb.server.router.api.http.Exchange;
@@ -69,7 +70,7 @@ public final class ReissueEndpoints {
                                 keys,
                                 originals -> exchange.continueAfter(
                                         checkReissues(exchange, originals),
-                                        results -> Item.replyResults(exchange, results, payoutWriter::write)));
+                                        results -> replyWithComparisons(exchange, results)));
                     } else {
                         reissueKeys(
                                 exchange,
@@ -100,6 +101,27 @@ public final class ReissueEndpoints {
         indexesByShard.forEach((shard, indexes) -> Lists.partition(indexes, MAX_KEYS_PER_CHECK)
                 .forEach(partition -> checks.add(checkOnShard(exchange, shard, partition, results))));
         return Future.all(checks).map(_ -> results);
+    }
+
+    /** Replies with {@code originals}, in which the home shard's refusals take the place of their payouts. */
+    private void replyWithComparisons(Exchange exchange, List<Item<StoredPayout>> originals) {
+        List<PayoutSubmission> reissues = Item.getValues(originals.stream()
+                .map(original -> createSubmission(exchange, original))
+                .toList());
+        Consumer<List<Optional<RouterError>>> callback = exchange.createCallback(errors -> {
+            Iterator<Optional<RouterError>> remainingErrors = errors.iterator();
+            List<Item<StoredPayout>> results = new ArrayList<>();
+            for (Item<StoredPayout> original : originals) {
+                Optional<RouterError> error = original.problem() == null ? remainingErrors.next() : Optional.empty();
+                results.add(error.isPresent() ? Item.from(new Result.Failure<>(error.get())) : original);
+            }
+            Item.replyResults(exchange, results, payoutWriter::write);
+        });
+        if (reissues.isEmpty()) {
+            callback.accept(List.of());
+        } else {
+            router.compareReissues(reissues, callback);
+        }
     }
 
     private @Nullable Problem findCreationProblem(Item<PayoutSubmission> reissue) {
