@@ -408,7 +408,7 @@ paths:
       tags: [payouts]
       summary: Reissue up to 10,000 payouts
       description: >-
-        Not atomic. Each result has the replacement. With `dry_run`, nothing changes, and each result is the payout that would
+        Not atomic. Each result has the replacement. A reissue that may repeat another payout's wage gets 409. With `dry_run`, nothing changes, and each result is the payout that would
         be reissued, or the refusal.
       parameters:
         - $ref: '#/components/parameters/SessionToken'
@@ -2173,7 +2173,7 @@ components:
       properties:
         kind:
           description: >-
-            `repeated_wage`: an earlier row pays this wage to this destination. `changed_run`: the key is new to a run that has
+            `repeated_wage`: an earlier row may pay this wage, to this account or destination. `changed_run`: the key is new to a run that has
             others, or with `add_rows` belongs to another run. `respelled_key`: an earlier row has this destination and another spelling of this key.
             `reassigned_key`: an earlier file of the run has this key with another account. `cancelled_run`: an open
             cancelled run has this destination or account, or is in `corrects`, and the row corrects none of its rows. `too_late`: the row corrects a wage that is paid or

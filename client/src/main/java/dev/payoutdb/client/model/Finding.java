@@ -19,7 +19,7 @@ public record Finding(
         String detail,
         @Nullable EarlierRow earlier) {
     public enum Kind {
-        /** An earlier row pays this wage to this destination. */
+        /** An earlier row may pay this wage, to this account or destination. */
         REPEATED_WAGE,
         /** The key is new to a run that has others. */
         CHANGED_RUN,
