@@ -168,6 +168,10 @@ final class Primary implements NodeRole, WitnessRetention {
         payFiles = new PayFileService(context, scope, commitLog, appender, switchover::isDraining);
         writes.setPaymentCheck(
                 payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther, payFiles::findRefusalWithoutRun);
+        payFiles.setReceiptForwarder(reconciler.getUnprefixedReceipts()::forwardFindings);
+        reconciler
+                .getUnprefixedReceipts()
+                .setPaymentClaims(payFiles::hasPaymentClaims, payFiles::listClaimingEmployers);
         wages = new WageServer(context, scope, commitLog, writes);
         holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
         actions = new OperatorActions(state, commitLog, outageGuard::confirmNoDeliveries);

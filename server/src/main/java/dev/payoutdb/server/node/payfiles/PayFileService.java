@@ -28,9 +28,11 @@ import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -94,6 +96,20 @@ public final class PayFileService {
     /** Returns false until the payment claims that a restore or a forced failover has lost are rebuilt. */
     public boolean hasAllPaymentClaims() {
         return paymentClaims.hasAllClaims();
+    }
+
+    public boolean hasPaymentClaims() {
+        return paymentClaims.hasClaims();
+    }
+
+    /** Returns the employers other than default whose wage the bank may have paid as {@code echo}, which has no employer's prefix. */
+    public List<String> listClaimingEmployers(PayoutRequest echo) {
+        return paymentClaims.listEmployers(echo);
+    }
+
+    /** {@code forwarder} gets the stored keys of each request's claims, and must finish before the reply. */
+    public void setReceiptForwarder(BiConsumer<List<String>, Runnable> forwarder) {
+        paymentClaims.setReceiptForwarder(forwarder);
     }
 
     public void start() {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.node.payfiles;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -21,7 +22,9 @@ import dev.payoutdb.server.node.writes.PayoutAppender;
 import dev.payoutdb.server.protocol.Scope;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,10 @@ final class PaymentClaims {
     private final CommitLog commitLog;
     private final PayoutAppender appender;
     private final DefaultRules defaultRules;
+    private final PaymentIndex paymentIndex;
+
+    /** Carries the bank's receipts of claimed keys without their prefix to the payouts' shards. */
+    private BiConsumer<List<String>, Runnable> receiptForwarder = (_, onForwarded) -> onForwarded.run();
 
     /** Null until the first use, which follows the application of the previous epoch's tail. */
     private @Nullable Boolean hasClaims;
@@ -56,6 +63,30 @@ final class PaymentClaims {
         state = homes.context.getState();
         this.commitLog = commitLog;
         this.appender = appender;
+        paymentIndex = new PaymentIndex(rows);
+    }
+
+    void setReceiptForwarder(BiConsumer<List<String>, Runnable> receiptForwarder) {
+        this.receiptForwarder = receiptForwarder;
+    }
+
+    /** Returns the employers other than default whose wage the bank may have paid as {@code echo}, which has no employer's prefix. */
+    List<String> listEmployers(PayoutRequest echo) {
+        ByteString owner = rows.getAppliedRow(createKey(WageClaims.create(echo, "")));
+        if (!owner.isEmpty()) {
+            return owner.equals(DEFAULT_OWNER) ? List.of() : List.of(owner.toStringUtf8());
+        }
+        return Stream.of(echo.getIdempotencyKey(), echo.getReplaces())
+                .filter(key -> !key.isEmpty())
+                .flatMap(key -> paymentIndex.listEmployers(key, echo).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Runs {@code onForwarded} once the current task's claims are committed, and their payouts' shards have the bank's earlier receipts. */
+    private void forwardReceipts(List<WageClaim> payments, Runnable onForwarded) {
+        rows.awaitCommit(
+                () -> receiptForwarder.accept(Lists.transform(payments, WageClaim::getIdempotencyKey), onForwarded));
     }
 
     /** Returns whether the shard has the claims, and the default employer's payouts, of all that may have been paid. */
@@ -95,7 +126,12 @@ final class PaymentClaims {
                         .setSinceMs(sinceMs)
                         .setWithoutRunSinceMs(sinceMs)
                         .build(),
-                wages -> wages.forEach(wage -> claimPayment(wage.getClaim())),
+                wages -> {
+                    List<WageClaim> payments =
+                            wages.stream().map(wage -> wage.getClaim()).toList();
+                    payments.forEach(this::claimPayment);
+                    forwardReceipts(payments, () -> {});
+                },
                 () -> defaultRules.rebuildRules(
                         () -> homes.updateShardRow(shard -> shard.setPaymentClaimsEpoch(lossEpoch))));
     }
@@ -110,7 +146,7 @@ final class PaymentClaims {
         return !owner.isEmpty() && !owner.equals(DEFAULT_OWNER);
     }
 
-    private boolean hasClaims() {
+    boolean hasClaims() {
         if (hasClaims == null) {
             hasClaims = Homes.readShardRow(rows).getHasPaymentClaims();
         }
@@ -139,7 +175,7 @@ final class PaymentClaims {
                             defaultRules.reserveKey(payment);
                         }
                     }
-                    rows.awaitCommit(() -> onCommitted.accept(reply.build()));
+                    forwardReceipts(isCheck ? List.of() : payments, () -> onCommitted.accept(reply.build()));
                 }));
     }
 
@@ -193,6 +229,7 @@ final class PaymentClaims {
             Homes.updateShardRow(rows, shard -> shard.setHasPaymentClaims(true));
         }
         rows.putRow(key, employer);
+        paymentIndex.addPayment(payment);
         return true;
     }
 
