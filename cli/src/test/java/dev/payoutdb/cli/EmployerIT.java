@@ -1,23 +1,32 @@
 package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.client.Session;
+import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.Payout;
+import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.core.payout.Employers;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The commands and the SDK, for employers other than default. */
 class EmployerIT extends AbstractPayFileTest {
     private static final String NO_THRESHOLD = "--approval-threshold=none";
+
+    private static final Destination DESTINATION = new Destination("011000015", "55501234", "Worker");
 
     @Test
     void addsUpdatesAndListsAnEmployer() throws IOException {
@@ -57,7 +66,79 @@ class EmployerIT extends AbstractPayFileTest {
         assertThat(runs.findValuesAsText("pay_run_id")).containsExactly(expandPrefix("~jan"));
         Path export = directory.resolve("first.csv");
         runCommand(0, "export", "--employer=first", "--output=" + export);
-        assertThat(Files.readString(export)).contains(expandPrefix("~jan-2")).doesNotContain(Employers.MARKER);
+        // Only the last three columns have stored IDs.
+        assertThat(Files.readString(export).replaceAll("(,[^,\n]*){3}\n", "\n"))
+                .contains(expandPrefix("~jan-2"))
+                .doesNotContain(Employers.MARKER);
+    }
+
+    @Test
+    void exportsTheStoredIdsAndMarksHeldPayouts() throws IOException {
+        runCommand(0, "employer", "add", "exporting", NO_THRESHOLD);
+        String releaseOption =
+                "--release-at=" + Instant.now().plus(Duration.ofDays(20)).truncatedTo(ChronoUnit.SECONDS);
+        payRows(0, "due,w1,9.50", "--pay-run=~jan", "--employer=exporting");
+        payRows(0, "dated,w2,8.00", "--pay-run=~feb", "--employer=exporting", releaseOption);
+        UnaryOperator<String> toStoredId = id -> Employers.toStoredId("exporting", expandPrefix(id));
+
+        String csv = runExport("exporting", "pending.csv");
+        String jsonLines = runExport("exporting", "pending.jsonl");
+
+        assertThat(csv.replace("\"", "").replace("'", ""))
+                .contains(
+                        ",hold_reason,stored_idempotency_key,stored_account_id,stored_replaces",
+                        ",,%s,%s,".formatted(toStoredId.apply("~due"), toStoredId.apply("~w1")),
+                        ",schedule,%s,%s,".formatted(toStoredId.apply("~dated"), toStoredId.apply("~w2")),
+                        "held_count=1 ");
+        assertThat(jsonLines)
+                .contains("\"stored_idempotency_key\":\"%s\"".formatted(toStoredId.apply("~due")), "held_count=1 ");
+    }
+
+    private String runExport(String employer, String fileName) throws IOException {
+        Path export = directory.resolve(fileName);
+        runCommand(0, "export", "--employer=" + employer, "--output=" + export);
+        return Files.readString(export);
+    }
+
+    @Test
+    void balancesAManualDeliveryWithoutThePrefixAndShowsOtherAcceptedPayments() {
+        runCommand(0, "employer", "add", "delivering", NO_THRESHOLD);
+        Session session = client.forEmployer("delivering").openSession();
+        runWhilePaused(() -> {
+            session.submitPayout(new PayoutRequest("manual", "manual", 950, "USD", DESTINATION));
+            cluster.createProviderApi()
+                    .post(
+                            "/v1/manual-payments",
+                            Map.of("payouts", List.of(createDelivery("manual", 950), createDelivery("vendor", 700))))
+                    .requireSuccess();
+        });
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> client.createOperatorClient().listUnexplainedReceipts(false).stream()
+                                .count()
+                        == 2);
+        runCommand(0, "receipts", "accept", "--reason=Manual deliveries", "--yes");
+
+        assertThat(runCommand(0, "audit").output()).contains("Not compared: 1 payments of 7.00 USD");
+        assertThat(cluster.createProviderApi()
+                        .post(
+                                "/v1/receipts/lookup",
+                                Map.of("idempotency_keys", List.of(Employers.toStoredId("delivering", "manual"))))
+                        .requireSuccess()
+                        .toString())
+                .doesNotContain("delivering");
+    }
+
+    private static Map<String, Object> createDelivery(String id, long amountMinor) {
+        return Map.of(
+                "idempotency_key", id,
+                "account_id", id,
+                "amount_minor", amountMinor,
+                "currency", "USD",
+                "destination",
+                        Map.of(
+                                "routing_number", DESTINATION.routingNumber(),
+                                "account_number", DESTINATION.accountNumber(),
+                                "holder_name", DESTINATION.holderName()));
     }
 
     @Test

@@ -72,7 +72,11 @@ final class ResolutionFile {
             "owed",
             "write_off",
             "cancellation",
-            "cancellation_group");
+            "cancellation_group",
+            "hold_reason",
+            "stored_idempotency_key",
+            "stored_account_id",
+            "stored_replaces");
 
     /** The values that an export of open payouts has in these columns. From a bank, {@code pending} is an answer. */
     private static final Map<String, Set<String>> EXPORTED_VALUES_BY_COLUMN = Map.of(

@@ -9,9 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Removes one employer's prefix from the IDs and messages of a reply. */
 final class LocalIdGenerator extends JsonGeneratorDelegate {
-    /** The text of users and of the bank, which stays as it is. */
-    private static final Set<String> VERBATIM_FIELDS =
-            Set.of("reference", "split", "reason", "receipt_id", "bank_confirmation", "error", "display_name");
+    /** The text of users and of the bank, and the IDs that the bank sees, which stay as they are. */
+    private static final Set<String> VERBATIM_FIELDS = Set.of(
+            "reference",
+            "split",
+            "reason",
+            "receipt_id",
+            "bank_confirmation",
+            "error",
+            "display_name",
+            "stored_idempotency_key",
+            "stored_account_id",
+            "stored_replaces");
 
     private final String prefix;
 

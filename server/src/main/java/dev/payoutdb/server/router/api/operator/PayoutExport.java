@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.CancellationGroup;
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PayoutOutcomes;
 import dev.payoutdb.core.proto.GapStatus;
 import dev.payoutdb.core.proto.PayoutEvidence;
@@ -63,7 +64,11 @@ final class PayoutExport {
         "owed",
         "write_off",
         "cancellation",
-        "cancellation_group"
+        "cancellation_group",
+        "hold_reason",
+        "stored_idempotency_key",
+        "stored_account_id",
+        "stored_replaces"
     };
 
     /** The end of the formatted lines is withheld, so that {@link #takeKeepAlive} has bytes that change nothing in the file. */
@@ -93,10 +98,25 @@ final class PayoutExport {
     private final StringBuilder lines = new StringBuilder();
     private Buffer unsentBytes = Buffer.buffer();
     private long payoutCount;
+    private long heldCount;
 
     /** {@code notes} say what is exported. They have no quotes. */
     PayoutExport(Format format, EmployerScope scope, List<String> notes, ShardMap shardMap) {
-        this(format, scope, notes, shardMap, new PayoutSerializer(shardMap)::writeFields);
+        this(format, scope, notes, shardMap, createFieldWriter(new PayoutSerializer(shardMap)));
+    }
+
+    private static JsonValues.ItemWriter<StoredPayout> createFieldWriter(PayoutSerializer serializer) {
+        return (json, payout) -> {
+            serializer.writeFields(json, payout);
+            PayoutEvidence evidence = payout.getEvidence();
+            if (!Employers.matchesFilter(evidence.getIdempotencyKey(), Employers.DEFAULT)) {
+                json.writeStringField("stored_idempotency_key", evidence.getIdempotencyKey());
+                json.writeStringField("stored_account_id", evidence.getAccountId());
+                if (!evidence.getReplaces().isEmpty()) {
+                    json.writeStringField("stored_replaces", evidence.getReplaces());
+                }
+            }
+        };
     }
 
     /** {@code fieldWriter} writes the fields of a payout's line in JSON Lines. */
@@ -130,6 +150,7 @@ final class PayoutExport {
                             payout.getEvidence().getCurrency()),
                     new Sum(1, BigInteger.valueOf(payout.getEvidence().getAmountMinor())),
                     Sum::add);
+            heldCount += payout.getIsHeld() ? 1 : 0;
             if (format == Format.CSV) {
                 appendCsvRow(payout);
             } else {
@@ -204,12 +225,22 @@ final class PayoutExport {
                     .build();
             JsonValues.writeTotal(json, total, entry.getValue().amountMinor());
         });
-        JsonValues.writeStrings(json, "notes", notes);
+        JsonValues.writeStrings(json, "notes", listNotes());
         json.writeEndObject();
     }
 
+    private List<String> listNotes() {
+        List<String> allNotes = new ArrayList<>(notes);
+        if (heldCount > 0) {
+            allNotes.add(
+                    "held_count=%d payouts have a hold_reason. They await an approval or their date, so do not pay them by other means."
+                            .formatted(heldCount));
+        }
+        return allNotes;
+    }
+
     private void appendCsvSummary() {
-        notes.forEach(note -> appendTrailerRow("note", note));
+        listNotes().forEach(note -> appendTrailerRow("note", note));
         sums.forEach((group, sum) -> appendTrailerRow(
                 "total",
                 "status=%s state=%s count=%s amount=%s currency=%s"
@@ -266,7 +297,11 @@ final class PayoutExport {
                 CsvCells.quoteText(payout.getCancelledBy().getReason()),
                 CancellationGroup.isReported(payout)
                         ? CancellationGroup.classify(payout).name().toLowerCase(Locale.ROOT)
-                        : ""));
+                        : "",
+                PayoutSerializer.formatHoldReason(payout),
+                CsvCells.quoteText(evidence.getIdempotencyKey()),
+                CsvCells.quoteText(evidence.getAccountId()),
+                CsvCells.quoteText(evidence.getReplaces())));
     }
 
     private static String describeConflicts(StoredPayout payout) {

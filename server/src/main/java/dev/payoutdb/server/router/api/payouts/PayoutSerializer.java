@@ -161,10 +161,17 @@ public final class PayoutSerializer {
         json.writeString(WAGE_LABELS.get(wage));
         writeAllowedActions(json, details, lifecycle);
         if (details.getIsHeld()) {
-            PayoutHold hold = details.getEvidence().getHold();
-            json.writeStringField(
-                    "hold_reason", hold.getReleaseAtMs() == 0 && !hold.getAwaitsResume() ? "approval" : "schedule");
+            json.writeStringField("hold_reason", formatHoldReason(details));
         }
+    }
+
+    /** Returns why {@code payout} may not be sent yet, or an empty string. */
+    public static String formatHoldReason(StoredPayout payout) {
+        if (!payout.getIsHeld()) {
+            return "";
+        }
+        PayoutHold hold = payout.getEvidence().getHold();
+        return hold.getReleaseAtMs() == 0 && !hold.getAwaitsResume() ? "approval" : "schedule";
     }
 
     static void writeOutcome(JsonGenerator json, StoredPayout details, PayoutLifecycle lifecycle, int shard)
