@@ -295,4 +295,36 @@ class LaterSettlementTest extends ForcedScenario {
         bank.settleLater(new SettlementBehavior(ReceiptList.APPEND_ONLY, 1, false));
         operator.setOutboxPaused(0, false);
     }
+
+    @SeededTest
+    void countsTheSettlementTimeoutFromTheAcceptanceDespiteNotifications(long seed) {
+        long timeoutMs = 60_000;
+        startWithLaterSettlement(
+                seed, ReceiptList.APPEND_ONLY, new ClusterConfig().set(Setting.SETTLEMENT_TIMEOUT_MS, timeoutMs));
+        String key = submitPayout(createRequest());
+
+        for (String code : List.of("C01", "C02")) {
+            cluster.runFor(timeoutMs / 3);
+            bank.appendEvent(BankProvider.createChangeNotice(key, "notice-" + code, code, "5550109999"));
+        }
+        cluster.runFor(timeoutMs / 3);
+
+        awaitPayout(key, payout -> payout.getSettlementWait() == SettlementWait.OVERDUE);
+        bank.settlePayout(key);
+    }
+
+    @SeededTest
+    void reportsAnOverdueResultAlthoughTheWallClockWasSetBack(long seed) {
+        startWithLaterSettlement(
+                seed,
+                ReceiptList.APPEND_ONLY,
+                new ClusterConfig().set(Setting.SETTLEMENT_TIMEOUT_MS, SETTLEMENT_TIMEOUT_MS));
+        String key = submitPayout(createRequest());
+
+        firstPrimary.getLoop().stepWallClock(-3_600_000);
+        cluster.runFor(SETTLEMENT_TIMEOUT_MS);
+
+        awaitPayout(key, payout -> payout.getSettlementWait() == SettlementWait.OVERDUE);
+        bank.settlePayout(key);
+    }
 }

@@ -45,6 +45,12 @@ final class SettlementMonitor {
     /** The wall-clock time of the oldest change among the submitted payouts that are not overdue, or an earlier one. */
     private long oldestChangeAtMs;
 
+    /** As {@link #oldestChangeAtMs}, for their versions. */
+    private long oldestVersion;
+
+    /** The applied positions by monotonic time, which show a payout's age even if the wall clock is behind. */
+    private final NavigableMap<Long, Long> positionsByTimeMs = new TreeMap<>();
+
     private long lastPassAtMs = ShardContext.NEVER_MS;
 
     /** {@code hasChangingEntries} tells whether a provider changes its entries in place. */
@@ -70,9 +76,11 @@ final class SettlementMonitor {
 
     private void startPassIfDue() {
         long timeoutMs = context.getSetting(Setting.SETTLEMENT_TIMEOUT_MS);
-        boolean mayHaveOverdue =
-                (state.getHeader().getOverdueCount() > 0 || context.getWallClockMs() - oldestChangeAtMs >= timeoutMs)
-                        && context.getMonotonicMs() - lastPassAtMs >= timeoutMs / MAX_PASSES_PER_TIMEOUT;
+        samplePosition(timeoutMs);
+        boolean mayHaveOverdue = (state.getHeader().getOverdueCount() > 0
+                        || oldestVersion <= getLatePosition()
+                        || context.getWallClockMs() - oldestChangeAtMs >= timeoutMs)
+                && context.getMonotonicMs() - lastPassAtMs >= timeoutMs / MAX_PASSES_PER_TIMEOUT;
         boolean isDue = mayHaveOverdue
                 || state.getConfiguration().listBanksSince(Long.MAX_VALUE).stream()
                         .anyMatch(hasChangingEntries);
@@ -83,10 +91,29 @@ final class SettlementMonitor {
                 && context.stateMachine().findDamage().isEmpty()) {
             lastPassAtMs = context.getMonotonicMs();
             oldestChangeAtMs = context.getWallClockMs();
+            oldestVersion = state.getApplied().getPosition() + 1;
             continuePass(0);
         } else {
             start();
         }
+    }
+
+    private void samplePosition(long timeoutMs) {
+        long nowMs = context.getMonotonicMs();
+        if (positionsByTimeMs.isEmpty() || nowMs - positionsByTimeMs.lastKey() >= timeoutMs / MAX_PASSES_PER_TIMEOUT) {
+            positionsByTimeMs.put(nowMs, state.getApplied().getPosition());
+        }
+        Long newestExpiredMs = positionsByTimeMs.floorKey(nowMs - timeoutMs);
+        if (newestExpiredMs != null) {
+            positionsByTimeMs.headMap(newestExpiredMs).clear();
+        }
+    }
+
+    /** Returns a position that this primary had applied {@code settlement_timeout_ms} ago, or -1. */
+    private long getLatePosition() {
+        Map.Entry<Long, Long> sample = positionsByTimeMs.floorEntry(
+                context.getMonotonicMs() - context.getSetting(Setting.SETTLEMENT_TIMEOUT_MS));
+        return sample == null ? -1 : sample.getValue();
     }
 
     private void continuePass(long afterPosition) {
@@ -145,7 +172,12 @@ final class SettlementMonitor {
     }
 
     private boolean isLate(StoredPayoutOrBuilder payout) {
-        return context.getWallClockMs() - payout.getUpdatedAtMs() >= context.getSetting(Setting.SETTLEMENT_TIMEOUT_MS);
+        return context.getWallClockMs() - getSubmittedAtMs(payout) >= context.getSetting(Setting.SETTLEMENT_TIMEOUT_MS)
+                || payout.getVersion() <= getLatePosition();
+    }
+
+    private static long getSubmittedAtMs(StoredPayoutOrBuilder payout) {
+        return payout.getSubmittedAtMs() == 0 ? payout.getUpdatedAtMs() : payout.getSubmittedAtMs();
     }
 
     private void markOverdue(List<String> keys) {
@@ -158,7 +190,8 @@ final class SettlementMonitor {
             if (isLate(payout)) {
                 outcome.addOverdueKeys(key);
             } else {
-                oldestChangeAtMs = Math.min(oldestChangeAtMs, payout.getUpdatedAtMs());
+                oldestChangeAtMs = Math.min(oldestChangeAtMs, getSubmittedAtMs(payout));
+                oldestVersion = Math.min(oldestVersion, payout.getVersion());
             }
         }
         if (outcome.getOverdueKeysCount() > 0) {

@@ -503,4 +503,9 @@ abstract class ForwardingPayout implements StoredPayoutOrBuilder {
     public BankDetailsOrBuilder getBankDetailsOrBuilder() {
         return getRareFields().getBankDetailsOrBuilder();
     }
+
+    @Override
+    public long getSubmittedAtMs() {
+        return getRareFields().getSubmittedAtMs();
+    }
 }

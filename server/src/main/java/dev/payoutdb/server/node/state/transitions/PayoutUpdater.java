@@ -49,7 +49,10 @@ final class PayoutUpdater {
 
     /** Gives the payout a new version, and applies {@code change}. Only {@link #applyEvent} may change its lifecycle. */
     void update(StoredPayoutOrBuilder current, RecordStamp stamp, Consumer<StoredPayout.Builder> change) {
-        rows.updatePayout(current, stamp, feedPolicy, change);
+        long submittedAtMs = current.getState() == PayoutState.SUBMITTED && current.getSubmittedAtMs() == 0
+                ? current.getUpdatedAtMs()
+                : current.getSubmittedAtMs();
+        rows.updatePayout(current, stamp, feedPolicy, change.andThen(row -> row.setSubmittedAtMs(submittedAtMs)));
     }
 
     private ShardRows.FeedEntry selectFeedEntry(PayoutSummary before, StoredPayoutOrBuilder after) {
