@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import java.util.Currency;
+import java.util.Optional;
 
 /** The currencies and amounts of new payouts. */
 public final class CurrencyRules {
@@ -43,15 +44,24 @@ public final class CurrencyRules {
             throw new InvalidPayoutException(
                     "currency", "has been withdrawn from ISO 4217. Use the currency that replaced it.");
         }
+        Optional<String> excess = findExcess(currency, amountMinor, maxAmountUsd);
+        if (excess.isPresent()) {
+            throw new InvalidPayoutException("amount_minor", excess.get());
+        }
+    }
+
+    /** Returns the rule that {@code amountMinor} breaks, if it exceeds the limit for {@code currency}. */
+    public static Optional<String> findExcess(String currency, long amountMinor, long maxAmountUsd) {
+        if (amountMinor <= maxAmountUsd) {
+            return Optional.empty();
+        }
         int exponent = RATE_EXPONENTS.getOrDefault(currency, 0)
                 + Currency.getInstance(currency).getDefaultFractionDigits();
         long maxAmountMinor = LongMath.saturatedMultiply(maxAmountUsd, LongMath.pow(10, exponent));
-        if (amountMinor > maxAmountMinor) {
-            throw new InvalidPayoutException(
-                    "amount_minor",
-                    "exceeds %d, the limit for %s with max_amount_usd=%d"
-                            .formatted(maxAmountMinor, currency, maxAmountUsd));
-        }
+        return amountMinor <= maxAmountMinor
+                ? Optional.empty()
+                : Optional.of("exceeds %d, the limit for %s with max_amount_usd=%d"
+                        .formatted(maxAmountMinor, currency, maxAmountUsd));
     }
 
     private static ImmutableMap<String, Integer> indexCodes(String... codeLists) {

@@ -12,13 +12,15 @@ import java.util.TreeSet;
  * @param retiredIds other banks that got batches earlier, and whose receipts the gateways can still read
  * @param notProcessedStatuses the HTTP statuses after which payouts for any of these providers are sent again
  * @param otherSystemKeyPrefixes begin the keys of other systems that pay through these providers
+ * @param bankAccountId the account that the bank of {@code id} must name, or empty
  */
 public record ProviderSpec(
         String id,
         List<List<String>> sameBankGroups,
         List<String> retiredIds,
         List<Integer> notProcessedStatuses,
-        List<String> otherSystemKeyPrefixes) {
+        List<String> otherSystemKeyPrefixes,
+        String bankAccountId) {
     public ProviderSpec {
         sameBankGroups = List.copyOf(sameBankGroups);
         retiredIds = List.copyOf(retiredIds);
@@ -28,7 +30,7 @@ public record ProviderSpec(
 
     public ProviderSpec(
             String id, List<List<String>> sameBankGroups, List<String> retiredIds, List<Integer> notProcessedStatuses) {
-        this(id, sameBankGroups, retiredIds, notProcessedStatuses, List.of());
+        this(id, sameBankGroups, retiredIds, notProcessedStatuses, List.of(), "");
     }
 
     public ProviderSpec(String id, List<List<String>> sameBankGroups, List<String> retiredIds) {

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.config;
 
+import com.google.common.base.Strings;
 import dev.payoutdb.core.topology.ProviderSpec;
 import java.net.URI;
 import java.util.List;
@@ -157,6 +158,7 @@ public record ProviderConfig(
                 listWithRetired().stream()
                         .flatMap(provider -> Stream.ofNullable(provider.otherSystemKeyPrefixes()))
                         .flatMap(List::stream)
-                        .toList());
+                        .toList(),
+                Strings.nullToEmpty(bankAccountId));
     }
 }

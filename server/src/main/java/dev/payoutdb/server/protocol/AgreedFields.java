@@ -1,6 +1,9 @@
 package dev.payoutdb.server.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.core.proto.ConfigurationReport;
 import dev.payoutdb.core.topology.ProcessKind;
@@ -8,6 +11,8 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Converts between a topology and the fields of it on which a promise depends. Witnesses vote on these one by one, and a
@@ -28,6 +34,14 @@ public final class AgreedFields {
     public static final String SAME_BANKS = "provider.same_bank_urls";
 
     private static final String NOT_PROCESSED_STATUSES = "provider.not_processed_statuses";
+    private static final String OTHER_SYSTEMS = "provider.other_system_key_prefixes";
+
+    /** The value is the provider and its account, because the files name a new provider before it is committed. */
+    private static final String BANK_ACCOUNT = "provider.bank_account_id";
+
+    /** Encloses a list, because an empty value is an absent field. */
+    private static final String LIST_FORMAT = "[%s]";
+
     private static final String SIGN_OFF = "sign_off";
     private static final String SETTING_PREFIX = "settings.";
     /** Followed by a node's name. The value is its site. */
@@ -41,6 +55,18 @@ public final class AgreedFields {
             Setting.REFUSAL_LAG_BOUND_MS,
             Setting.REFUSAL_TRUST_VERSION,
             Setting.REMOTE_BODIES_ENABLED);
+    /** Release 0.7.0 did not vote on these. While one is absent, a node uses its own file, as that release did. */
+    private static final List<Setting> OPTIONAL_SETTINGS = List.of(
+            Setting.ASSUME_UNUSED_BANK,
+            Setting.BANK_LEAD_DAYS,
+            Setting.DUPLICATE_WINDOW_MS,
+            Setting.MAX_AMOUNT_USD,
+            Setting.MIN_BANK_OUTAGE_MS,
+            Setting.RECEIPT_LOG_INTERVAL_MS,
+            Setting.REQUIRE_CONTROL_TOTAL,
+            Setting.RETURN_PERIOD_MS,
+            Setting.SETTLEMENT_TIMEOUT_MS);
+
     private static final Splitter WORD_SPLITTER = Splitter.on(' ').omitEmptyStrings();
     private static final String GROUP_SEPARATOR = " | ";
 
@@ -68,8 +94,19 @@ public final class AgreedFields {
                 topology.getProvider().notProcessedStatuses().stream()
                         .map(String::valueOf)
                         .collect(Collectors.joining(" ")));
+        fields.put(
+                OTHER_SYSTEMS,
+                formatList(topology.getProvider().otherSystemKeyPrefixes().stream()
+                        .sorted()
+                        .distinct()));
+        if (!topology.getProvider().bankAccountId().isEmpty()) {
+            fields.put(
+                    BANK_ACCOUNT,
+                    topology.getProvider().id() + " " + topology.getProvider().bankAccountId());
+        }
         fields.put(SIGN_OFF, topology.isManualSignOff() ? "manual" : "auto");
-        SETTINGS.forEach(setting -> fields.put(formatField(setting), Long.toString(topology.getSetting(setting))));
+        Iterables.concat(SETTINGS, OPTIONAL_SETTINGS)
+                .forEach(setting -> fields.put(formatField(setting), Long.toString(topology.getSetting(setting))));
         // Data of earlier releases lacks these fields, and its restore must not ask for a confirmation of their
         // defaults.
         for (Setting setting : List.of(Setting.RECEIPT_LAG_BOUND_MS, Setting.REFUSAL_LAG_BOUND_MS)) {
@@ -115,6 +152,13 @@ public final class AgreedFields {
             String value = fields.get(formatField(setting));
             settings.put(setting, value == null ? setting.getDefaultValue() : Long.parseLong(value));
         }
+        for (Setting setting : OPTIONAL_SETTINGS) {
+            String value = fields.get(formatField(setting));
+            if (value != null) {
+                settings.put(setting, Long.parseLong(value));
+            }
+        }
+        String otherSystems = fields.get(OTHER_SYSTEMS);
         return new Topology(
                 file.getClusterId(),
                 file.getInitialWitnessGroups(),
@@ -125,7 +169,41 @@ public final class AgreedFields {
                         fields.getOrDefault(PROVIDER, ""),
                         getSameBankGroups(fields),
                         List.of(),
-                        getNotProcessedStatuses(fields)));
+                        getNotProcessedStatuses(fields),
+                        otherSystems == null ? file.getProvider().otherSystemKeyPrefixes() : parseList(otherSystems),
+                        getBankAccountId(fields, fields.getOrDefault(PROVIDER, ""))));
+    }
+
+    private static String formatList(Stream<String> items) {
+        return LIST_FORMAT.formatted(
+                items.map(item -> URLEncoder.encode(item, UTF_8)).collect(Collectors.joining(" ")));
+    }
+
+    private static List<String> parseList(String value) {
+        return WORD_SPLITTER
+                .splitToStream(value.substring(1, value.length() - 1))
+                .map(item -> URLDecoder.decode(item, UTF_8))
+                .toList();
+    }
+
+    /** Returns the account that {@code fields} demand of {@code provider}, or an empty string. */
+    public static String getBankAccountId(Map<String, String> fields, String provider) {
+        String value = fields.getOrDefault(BANK_ACCOUNT, "");
+        return value.startsWith(provider + " ") ? value.substring(provider.length() + 1) : "";
+    }
+
+    /** Returns whether a change of {@code field} from {@code committedValue} needs a confirmation after a forced failover or a restore. */
+    public static boolean needsConfirmation(String field, String committedValue) {
+        // The restore's scan needs the other systems. A wrong account only stops the gateways.
+        if (field.equals(OTHER_SYSTEMS) || field.equals(BANK_ACCOUNT)) {
+            return false;
+        }
+        // The operator has named the new witnesses' group, and data of release 0.7.0 has no value to prefer.
+        return !committedValue.isEmpty()
+                || !(isWitnessGroup(field)
+                        || OPTIONAL_SETTINGS.stream()
+                                .map(AgreedFields::formatField)
+                                .anyMatch(field::equals));
     }
 
     /** Returns the site of each node, by name. */
@@ -167,7 +245,7 @@ public final class AgreedFields {
                 .keySet();
     }
 
-    public static boolean isWitnessGroup(String field) {
+    private static boolean isWitnessGroup(String field) {
         return field.startsWith(WITNESS_GROUP_PREFIX);
     }
 

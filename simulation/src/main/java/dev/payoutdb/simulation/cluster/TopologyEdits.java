@@ -31,7 +31,21 @@ public final class TopologyEdits {
                         provider.sameBankGroups(),
                         provider.retiredIds(),
                         provider.notProcessedStatuses(),
-                        List.of(keyPrefix)));
+                        List.of(keyPrefix),
+                        provider.bankAccountId()));
+    }
+
+    public static Topology setBankAccountId(Topology base, String bankAccountId) {
+        ProviderSpec provider = base.getProvider();
+        return setProvider(
+                base,
+                new ProviderSpec(
+                        provider.id(),
+                        provider.sameBankGroups(),
+                        provider.retiredIds(),
+                        provider.notProcessedStatuses(),
+                        provider.otherSystemKeyPrefixes(),
+                        bankAccountId));
     }
 
     public static Topology invertSignOff(Topology base) {

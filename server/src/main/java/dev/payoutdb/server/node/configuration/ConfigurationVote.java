@@ -60,11 +60,10 @@ final class ConfigurationVote {
         for (String field : listFields(current.getFieldsMap())) {
             String inForce = current.getFieldsOrDefault(field, "");
             Optional<String> agreed = findAgreedValue(field);
-            // A forced failover can install witnesses whose files nobody has maintained. The operator named their
-            // group.
+            // A forced failover can install witnesses whose files nobody has maintained.
             boolean isFrozen = (forcedEpoch > current.getForcedEpoch()
                             || current.getFrozenFieldsList().contains(field))
-                    && !(inForce.isEmpty() && AgreedFields.isWitnessGroup(field));
+                    && AgreedFields.needsConfirmation(field, inForce);
             if (isFrozen && !agreed.equals(Optional.of(inForce))) {
                 next.addFrozenFields(field);
                 agreed.ifPresent(value -> next.putUnconfirmedValues(field, value));

@@ -1,11 +1,13 @@
 package dev.payoutdb.server.node.payfiles;
 
+import dev.payoutdb.core.payout.CurrencyRules;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.WageClaim;
 import dev.payoutdb.core.proto.WageQuery.Lookup;
 import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.payfiles.FileHold.Refusal;
 import dev.payoutdb.server.node.payfiles.WageClient.Question;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
@@ -54,6 +56,7 @@ final class UnpayableRows {
     /** Returns the questions that {@link #findCreationRefusal} needs for the page of {@code rows}. */
     List<Question> createReplayQuestions(List<WageClaim> rows) {
         invalidRows = rows.stream()
+                .map(this::applyAmountLimit)
                 .filter(row -> !row.getCreationRefusal().isEmpty())
                 .collect(Collectors.toCollection(ArrayList::new));
         return invalidRows.stream()
@@ -63,6 +66,20 @@ final class UnpayableRows {
                     }
                 }))
                 .toList();
+    }
+
+    /** The router has checked the amount by its own topology file. */
+    private WageClaim applyAmountLimit(WageClaim row) {
+        return !row.getCreationRefusal().isEmpty()
+                ? row
+                : CurrencyRules.findExcess(
+                                row.getCurrency(),
+                                row.getAmountMinor(),
+                                home.context().getSetting(Setting.MAX_AMOUNT_USD))
+                        .map(rule -> row.toBuilder()
+                                .setCreationRefusal("amount_minor " + rule)
+                                .build())
+                        .orElse(row);
     }
 
     Optional<Refusal> findCreationRefusal() {

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -50,6 +51,7 @@ final class ReceiptLogScans {
 
     private static final int MAX_KEYLESS_FINGERPRINTS = 64;
 
+    private static final long CONFIGURATION_WAIT_MS = 100;
     private static final long RESUME_DELAY_MS = 1_000;
 
     /** A scan of the whole log outlasts an outage of this length. A later one would have to begin again. */
@@ -67,6 +69,7 @@ final class ReceiptLogScans {
     private final RestoreDetector restoreDetector;
     private final ReceiptNotices notices;
     private final UnprefixedReceipts unprefixed;
+    private final BooleanSupplier isConfigurationCurrent;
     private final ShardState state;
     private final ShardMap shardMap;
     private final KnownReceipts knownReceipts;
@@ -97,7 +100,8 @@ final class ReceiptLogScans {
             ReceiptVerifier verifier,
             RestoreDetector restoreDetector,
             ReceiptNotices notices,
-            UnprefixedReceipts unprefixed) {
+            UnprefixedReceipts unprefixed,
+            BooleanSupplier isConfigurationCurrent) {
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -107,6 +111,7 @@ final class ReceiptLogScans {
         this.restoreDetector = restoreDetector;
         this.notices = notices;
         this.unprefixed = unprefixed;
+        this.isConfigurationCurrent = isConfigurationCurrent;
         state = context.getState();
         shardMap = context.getTopology().getShardMap();
         knownReceipts = new KnownReceipts(context);
@@ -229,11 +234,23 @@ final class ReceiptLogScans {
         return termObservedAtMs;
     }
 
-    /** Runs {@code onDeclared} once the state has the key prefixes of the topology file, which no restore loses. */
+    /** Runs {@code onDeclared} once the state has the key prefixes of the witnesses' topology files, which no restore loses. */
     private void declareOtherSystems(Runnable onDeclared) {
         Set<String> prefixes = new LinkedHashSet<>(
                 state.getUnexplainedReceipts().getState().getOtherSystems().getKeyPrefixesList());
-        if (!prefixes.addAll(context.environment().getTopology().getProvider().otherSystemKeyPrefixes())) {
+        boolean hasNewPrefixes =
+                prefixes.addAll(context.getTopology().getProvider().otherSystemKeyPrefixes());
+        if (!isConfigurationCurrent.getAsBoolean()
+                && (hasNewPrefixes
+                        || !prefixes.containsAll(context.environment()
+                                .getTopology()
+                                .getProvider()
+                                .otherSystemKeyPrefixes()))) {
+            // The files may have changed while the cluster was down.
+            scope.schedule(CONFIGURATION_WAIT_MS, () -> declareOtherSystems(onDeclared));
+            return;
+        }
+        if (!hasNewPrefixes) {
             onDeclared.run();
             return;
         }

@@ -88,7 +88,16 @@ public final class Reconciler implements StateListener {
         notices = new ReceiptNotices(context, scope, commitLog, verifier);
         unprefixedReceipts = new UnprefixedReceipts(context, commitLog, notices);
         ReceiptLogScans scans = new ReceiptLogScans(
-                context, scope, commitLog, appender, reader, verifier, restoreDetector, notices, unprefixedReceipts);
+                context,
+                scope,
+                commitLog,
+                appender,
+                reader,
+                verifier,
+                restoreDetector,
+                notices,
+                unprefixedReceipts,
+                isConfigurationCurrent);
         logFollower = new ReceiptLogFollower(
                 context,
                 scope,

@@ -5,6 +5,7 @@ import dev.payoutdb.core.proto.BankUpdate;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
 import dev.payoutdb.core.proto.StoredBank;
 import dev.payoutdb.core.proto.UnreadOutage;
+import dev.payoutdb.server.protocol.AgreedFields;
 import dev.payoutdb.server.protocol.BankIdentities;
 import java.util.List;
 import java.util.Optional;
@@ -28,13 +29,17 @@ public final class BankState {
     /** Returns the identity that the bank of {@code provider} must prove at each of its URLs. */
     public static BankIdentity getIdentity(ShardState state, String provider) {
         List<String> bank = state.getConfiguration().listSameBank(provider);
-        return state.getHeader().getBank().getIdentitiesList().reversed().stream()
-                .filter(identity -> bank.contains(identity.getProvider()))
+        BankIdentity.Builder identity = state.getHeader().getBank().getIdentitiesList().reversed().stream()
+                .filter(stored -> bank.contains(stored.getProvider()))
                 .findFirst()
                 .map(BankIdentity::toBuilder)
-                .orElseGet(BankIdentity::newBuilder)
-                .setProvider(provider)
-                .build();
+                .orElseGet(BankIdentity::newBuilder);
+        if (identity.getBankAccountId().isEmpty()) {
+            // Otherwise a gateway whose file lacks the account could make a sandbox the bank.
+            identity.setBankAccountId(AgreedFields.getBankAccountId(
+                    state.getConfiguration().getRecord().getFieldsMap(), provider));
+        }
+        return identity.setProvider(provider).build();
     }
 
     /** Returns whether a restore may have lost the detection of a false refusal, and no operator has ruled that out since. */

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.CurrencyRules;
 import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.OriginTag;
 import dev.payoutdb.core.payout.PayoutSubmission;
@@ -30,6 +31,7 @@ import dev.payoutdb.core.proto.WriteReply;
 import dev.payoutdb.core.proto.WriteResult;
 import dev.payoutdb.core.proto.WriteResult.Outcome;
 import dev.payoutdb.core.proto.WriteStatus;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ReplacementRules;
@@ -256,6 +258,15 @@ public final class WriteHandler {
         if (write.hasAdmission() && !write.getAdmission().getIsReissue() && !applyAdmission(write)) {
             return recordRejection(
                     writeId, createResult(Outcome.STALE_ADMISSION).build());
+        }
+        Optional<String> excess = CurrencyRules.findExcess(
+                request.getCurrency(), request.getAmountMinor(), context.getSetting(Setting.MAX_AMOUNT_USD));
+        if (excess.isPresent()) {
+            return recordRejection(
+                    writeId,
+                    createResult(Outcome.EXCESSIVE_AMOUNT)
+                            .setMessage(excess.get())
+                            .build());
         }
         if (isClaimedByOther.test(request)) {
             return recordRejection(writeId, createResult(Outcome.OTHER_EMPLOYER).build());
