@@ -15,6 +15,7 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.external.BankFaults;
 import dev.payoutdb.simulation.runtime.PacketFilter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -561,6 +562,28 @@ class BankOutageTest extends Scenario {
         runFlappingBank(OUTAGE_MS, 2 * OUTAGE_MS - 2_000);
 
         assertThat(requests).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) != null);
+    }
+
+    @SeededTest
+    void sendsEarlierPayoutsInTheEndWhileLongOutagesRecur(long seed) {
+        startWithRareReads(seed, LAG_BOUND_MS);
+        runOutage(OUTAGE_MS);
+        List<PayoutRequest> undelivered = new ArrayList<>(requests);
+        undelivered.addAll(Stream.generate(this::createRequest).limit(10).toList());
+        undelivered.stream().skip(requests.size()).forEach(request -> write(createSession(), request));
+
+        for (int count = 0; count < 8; count++) {
+            if (readPayout(undelivered.getFirst().getIdempotencyKey()).getState() == PayoutState.PENDING) {
+                requests = List.of(undelivered.removeFirst());
+                payManually(LAG_BOUND_MS);
+            }
+            setBankConnected(true);
+            cluster.runFor(OUTAGE_MS);
+            setBankConnected(false);
+            cluster.runFor(OUTAGE_MS);
+        }
+
+        assertThat(undelivered).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) != null);
     }
 
     @SeededTest

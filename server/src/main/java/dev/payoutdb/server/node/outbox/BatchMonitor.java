@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public final class BatchMonitor {
     private final ShardState state;
     private final BatchSizeLimit sizeLimit;
     private final RefusalVerifier refusals;
-    private final TrialPayout trial;
+    private final LongPredicate isWithheld;
     private final RecorderQueries recorders;
     private final Map<Long, Long> firstSeenAtMs = new HashMap<>();
 
@@ -79,7 +80,7 @@ public final class BatchMonitor {
     public BatchMonitor(ShardContext context, Scope scope, CommitLog commitLog, Outbox outbox) {
         sizeLimit = outbox.getSizeLimit();
         refusals = outbox.getRefusals();
-        trial = outbox.getTrial();
+        isWithheld = outbox::isWithheld;
         this.context = context;
         this.scope = scope;
         this.commitLog = commitLog;
@@ -149,7 +150,7 @@ public final class BatchMonitor {
             boolean isLate = position <= inheritedThroughPosition || ageMs >= deadlineMs;
             if (isLate
                     && !refusals.isRefused(position)
-                    && !trial.isWithheld(position)
+                    && !isWithheld.test(position)
                     && !closingBatches.containsKey(position)
                     && (queriesOverdue || !batch.getOverdue())) {
                 queries.computeIfAbsent(
@@ -213,7 +214,7 @@ public final class BatchMonitor {
 
     private void receiveStatus(long position, OutboxBatch batch, PullStatus status) {
         boolean wasUnfenced = unfencedPositions.remove(position);
-        if (refusals.isRefused(position) || trial.isWithheld(position) || closingBatches.containsKey(position)) {
+        if (refusals.isRefused(position) || isWithheld.test(position) || closingBatches.containsKey(position)) {
             return;
         }
         boolean awaitsRecorder =

@@ -42,6 +42,9 @@ public final class OutageGuard {
     /** Exceeds the interval between a gateway's statements, so that one unavailable gateway is no outage. */
     private static final long MIN_UNFINISHED_OUTAGE_MS = 2_000;
 
+    /** A hold that further outages have extended beyond this time and two lag bounds does not end by itself. */
+    private static final long MIN_STARVED_HOLD_MS = 30_000;
+
     private static final long MIN_HIDDEN_PAUSE_MS = 1_000;
     private static final long REPORT_DELAY_MS = 5_000;
 
@@ -90,6 +93,11 @@ public final class OutageGuard {
 
     /** The payouts up to this commit position wait for the read at {@link #getHeldUntilMs}. It is 0 if none does. */
     private long heldPosition;
+
+    /** The last check that found no payout held. */
+    private long unheldAtMs;
+
+    private boolean isHoldStarved;
 
     /** The end of the last pause, or of the last outage that {@link #failures} showed. */
     private long heldSinceMs = NEVER_MS;
@@ -141,6 +149,7 @@ public final class OutageGuard {
     void start(Scope scope, LogReader reader) {
         reads.setReader(reader);
         isStarted = true;
+        unheldAtMs = context.getMonotonicMs();
         bankFirstPosition = state.getConfiguration().getBankFirstPosition();
         inheritWait(state.getHeader().getBank().getOutageSigns().getWait());
         inheritOutage(state.getHeader().getBank());
@@ -441,6 +450,7 @@ public final class OutageGuard {
         lastLongOutageAtMs = isLong ? nowMs : lastLongOutageAtMs;
         UnreadOutage outage =
                 isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
+        observeStarvation(bounds);
         reads.pollReads(bounds.lagBoundMs());
         isWaiting = outage != UnreadOutage.NO_UNREAD_OUTAGE || state.getHeader().getOutboxPaused();
         if (!isWaiting && nowMs - outages.getAvailableUntilMs() < MIN_UNFINISHED_OUTAGE_MS) {
@@ -450,6 +460,23 @@ public final class OutageGuard {
         if (unappliedUpdateCount == 0) {
             commitSigns(outage, getOutageTimes(isLong), false);
         }
+    }
+
+    private void observeStarvation(BankOutages.Bounds bounds) {
+        long nowMs = context.getMonotonicMs();
+        unheldAtMs = heldPosition == 0 || state.getHeader().getOutboxPaused() ? nowMs : unheldAtMs;
+        isHoldStarved = nowMs - unheldAtMs >= Math.max(MIN_STARVED_HOLD_MS, 2 * bounds.lagBoundMs())
+                && (isHoldStarved || nowMs < getHeldUntilMs(bounds));
+        if (isHoldStarved && bankFirstPosition > startPosition) {
+            // The read for a withheld batch covers only the bank in effect.
+            reads.requireEarlierBanks(startPosition, heldPosition, nowMs + bounds.lagBoundMs());
+            startPosition = bankFirstPosition;
+        }
+    }
+
+    /** Returns whether outages recur so that the held payouts can be sent only through {@link WithheldBatches}. */
+    boolean isHoldStarved() {
+        return isHoldStarved && bankFirstPosition <= startPosition;
     }
 
     private void commitSigns(UnreadOutage outage, OutageTimes times, boolean isPauseStart) {

@@ -43,6 +43,12 @@ public final class Outbox implements StateListener {
     private static final int MAX_HELD_PULLS = 64;
     private static final long AGE_INTERVAL_MS = 1_000;
 
+    /** A round of {@link #starved} payouts is collected for this long, because each further batch postpones its read. */
+    private static final long WITHHOLDING_MS = 10_000;
+
+    /** Is below the lifetime of the confirmation that the previous scan has requested for a replacement. */
+    private static final long HELD_SCAN_INTERVAL_MS = 5_000;
+
     private final ShardContext context;
     private final BatchSizeLimit sizeLimit;
     private final OutageGuard outageGuard;
@@ -57,8 +63,13 @@ public final class Outbox implements StateListener {
     private final RefusalVerifier refusals;
 
     private final RejectionPolicy rejections;
-    private final TrialPayout trial;
+    private final WithheldBatches trial;
 
+    /** The payouts that recurring outages would hold without end. */
+    private final WithheldBatches starved;
+
+    private long nextHeldScanAtMs = Long.MIN_VALUE;
+    private long withholdUntilMs = Long.MIN_VALUE;
     private long oldestDueAgeMs;
     private boolean draining;
     private boolean wasPaused;
@@ -85,7 +96,8 @@ public final class Outbox implements StateListener {
         refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard);
         replacements = new ReplacementGate(state, scope, context::getMonotonicMs, this::sendReplacements);
         SendGate gate = new SendGate(state, outageGuard.getReads(), replacements);
-        trial = new TrialPayout(context, commitLog, outageGuard, gate);
+        trial = new WithheldBatches(context, commitLog, outageGuard, gate);
+        starved = new WithheldBatches(context, commitLog, outageGuard, gate);
         queue = new SendQueue(state, context.environment().loop(), scope, gate, context::getWallClockMs);
     }
 
@@ -93,8 +105,8 @@ public final class Outbox implements StateListener {
         return refusals;
     }
 
-    TrialPayout getTrial() {
-        return trial;
+    boolean isWithheld(long batchPosition) {
+        return trial.isWithheld(batchPosition) || starved.isWithheld(batchPosition);
     }
 
     BatchSizeLimit getSizeLimit() {
@@ -257,7 +269,9 @@ public final class Outbox implements StateListener {
     }
 
     private void appendBatches() {
-        if (!(hasDuePayouts() || trial.exists()) || draining || !commitLog.acceptsBatches()) {
+        if (!(hasDuePayouts() || !trial.isEmpty() || outageGuard.isHoldStarved())
+                || draining
+                || !commitLog.acceptsBatches()) {
             return;
         }
         // A new provider may have receipts of an earlier system.
@@ -273,6 +287,10 @@ public final class Outbox implements StateListener {
             return;
         }
         boolean isFull = refusals.isFull();
+        if (puller != null && !isFull && outageGuard.isHoldStarved()) {
+            appendStarvedBatch(puller);
+            puller = pullers.findNextSender(providerInEffect.get());
+        }
         while (puller != null
                 && hasDuePayouts()
                 && (!isFull || refusals.takeProbePermit())
@@ -295,13 +313,42 @@ public final class Outbox implements StateListener {
     }
 
     private void appendTrialBatch(Puller puller) {
-        if (!trial.exists()) {
+        if (trial.isEmpty()) {
             List<String> keys = reserveBatch(1);
             if (!keys.isEmpty()) {
-                trial.withholdBatch(commitBatch(puller, keys, true), keys);
+                trial.withholdBatch(commitBatch(puller, keys, true), keys.size());
             }
-        } else if (trial.isReady() && refusals.takeProbePermit() && trial.takePermit()) {
-            List<String> keys = trial.releaseBatch();
+        } else if (trial.isReady() && refusals.takeProbePermit()) {
+            sendWithheldBatch(puller, trial, 1);
+        }
+    }
+
+    /** Withholds a round of up to {@code max_in_flight_payouts}, and sends them after the read that follows. */
+    private void appendStarvedBatch(Puller puller) {
+        int limit =
+                Math.clamp(puller.held.getFirst().request().getPull().getMaxPayouts(), 1, sizeLimit.getMaxPayouts());
+        long nowMs = context.getMonotonicMs();
+        if (starved.isReady()) {
+            sendWithheldBatch(puller, starved, limit);
+            return;
+        }
+        withholdUntilMs = starved.isEmpty() ? nowMs + WITHHOLDING_MS : withholdUntilMs;
+        if (starved.isEmpty() && nowMs >= nextHeldScanAtMs) {
+            nextHeldScanAtMs = nowMs + HELD_SCAN_INTERVAL_MS;
+            queue.restartHeldScan();
+        }
+        long freeCount = context.getSetting(Setting.MAX_IN_FLIGHT_PAYOUTS) - starved.getPayoutCount();
+        List<String> keys = nowMs < withholdUntilMs && freeCount > 0
+                ? queue.reserveHeld((int) Math.min(limit, freeCount))
+                : List.of();
+        if (!keys.isEmpty()) {
+            starved.withholdBatch(commitBatch(puller, keys, true), keys.size());
+        }
+    }
+
+    private void sendWithheldBatch(Puller puller, WithheldBatches batches, int limit) {
+        List<String> keys = batches.takeKeys(limit);
+        if (!keys.isEmpty()) {
             queue.reserveKeys(keys);
             commitBatch(puller, keys, false);
         }
@@ -418,8 +465,12 @@ public final class Outbox implements StateListener {
     }
 
     private void expirePulls() {
-        if (draining || state.getHeader().getOutboxPaused() || !outageGuard.areSubmissionsDown()) {
-            trial.releaseBatch();
+        boolean isStopped = draining || state.getHeader().getOutboxPaused();
+        if (isStopped || !outageGuard.areSubmissionsDown()) {
+            trial.releaseAll();
+        }
+        if (isStopped || !outageGuard.isHoldStarved()) {
+            starved.releaseAll();
         }
         updateHeldPosition();
         queue.releaseDuePayouts();

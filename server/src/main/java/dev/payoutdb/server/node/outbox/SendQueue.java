@@ -63,6 +63,7 @@ final class SendQueue implements RowListener {
     /** No wage with a payout up to this commit position is reserved. The queue forgets those, and finds them in the index once they are released. */
     private long heldPosition;
 
+    private long heldScanPosition;
     private long seenReleaseCount;
     private int batchBytes;
 
@@ -227,6 +228,28 @@ final class SendQueue implements RowListener {
         }
     }
 
+    /** Reserves up to {@code limit} of the payouts that only the held position stops. Each call continues the last one's scan. */
+    List<String> reserveHeld(int limit) {
+        List<String> keys = new ArrayList<>();
+        batchBytes = 0;
+        for (IndexEntry entry : state.scanPending(Math.max(heldScanPosition, settledPosition), limit)) {
+            if (entry.position() > heldPosition || isBatchFull()) {
+                break;
+            }
+            heldScanPosition = entry.position();
+            StoredPayoutOrBuilder payout = state.getPayoutView(entry.idempotencyKey());
+            if (!payout.hasIsolation()) {
+                reservePayout(keys, entry.idempotencyKey(), payout, 0);
+            }
+        }
+        return keys;
+    }
+
+    /** Makes {@link #reserveHeld} begin with the oldest payout. */
+    void restartHeldScan() {
+        heldScanPosition = 0;
+    }
+
     /** Reserves {@code keys}, which an unapplied record makes sendable. */
     void reserveKeys(List<String> keys) {
         reservedKeys.addAll(keys);
@@ -251,7 +274,7 @@ final class SendQueue implements RowListener {
             if (keys.size() >= maxSize) {
                 break;
             }
-            reservePayout(keys, candidates.removeFirst().idempotencyKey(), payout);
+            reservePayout(keys, candidates.removeFirst().idempotencyKey(), payout, heldPosition);
         }
         return keys;
     }
@@ -310,12 +333,12 @@ final class SendQueue implements RowListener {
         if (payout.hasIsolation() && PayoutRules.isSendable(payout)) {
             addIsolated(payout);
         } else {
-            reservePayout(keys, key, payout);
+            reservePayout(keys, key, payout, heldPosition);
         }
     }
 
-    private void reservePayout(List<String> keys, String key, StoredPayoutOrBuilder payout) {
-        if (PayoutRules.isSendable(payout) && gate.takePermit(payout, heldPosition) && reservedKeys.add(key)) {
+    private void reservePayout(List<String> keys, String key, StoredPayoutOrBuilder payout, long maxHeldPosition) {
+        if (PayoutRules.isSendable(payout) && gate.takePermit(payout, maxHeldPosition) && reservedKeys.add(key)) {
             batchBytes += payout.getBody().size();
             keys.add(key);
         }
