@@ -6,7 +6,9 @@
 
 **Cause.** A successor follows the old primary's clock by its chunks' timestamps. Those that it applies at its promotion are old, and show no elapsed time.
 
-**Fix.** A node that has followed the log for less than `min_bank_outage_ms` adds that time to the age of every inherited sign.
+**Fix.** A node that got the signs of an outage with its first chunks, less than `min_bank_outage_ms` ago, adds that time to their age.
+
+**Wrong guess.** We first applied this to every node that was that new. `ReceiptLagTest` then waited a lag bound after a short outage in a new cluster, whose nodes had seen it begin.
 
 **Cost.** Such a node waits a lag bound after what may have been a short outage. Without a committed sign of an outage it has no wait.
 

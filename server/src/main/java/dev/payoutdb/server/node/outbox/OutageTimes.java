@@ -45,7 +45,7 @@ record OutageTimes(
                 Math.max(context.getWallClockMs(), context.outageSignClock().estimateWallClockMs());
         // A new node cannot tell whether its clock is behind, so each sign may be old enough for an outage.
         long minOutageMs = context.getSetting(Setting.MIN_BANK_OUTAGE_MS);
-        long unknownAgeMs = context.outageSignClock().hasFollowedFor(minOutageMs) ? 0 : minOutageMs;
+        long unknownAgeMs = context.outageSignClock().canMeasureAge(minOutageMs) ? 0 : minOutageMs;
         return wallClockMs == 0
                 ? ABSENT_MS
                 : context.getMonotonicMs() - Math.max(1, nowMs - wallClockMs) - unknownAgeMs;

@@ -14,6 +14,9 @@ public final class OutageSignClock implements StateListener {
     /** An old sample loses 1 ms in this time, which exceeds the drift between two clocks. */
     private static final long DRIFT_INTERVAL_MS = 1_000;
 
+    /** A node that has applied chunks for this long has caught up. */
+    private static final long MIN_FOLLOWING_MS = 1_000;
+
     /** The clock of the primary of {@code epoch} had reached {@code timestampMs} at the monotonic {@code appliedAtMs}. */
     private record Sample(long epoch, long timestampMs, long appliedAtMs) {
         long estimateWallClockMs(long nowMs) {
@@ -28,6 +31,7 @@ public final class OutageSignClock implements StateListener {
     private Sample signsSample = bestSample;
     private OutageSigns signs = OutageSigns.getDefaultInstance();
     private long lastTimestampMs;
+    private long signsAppliedAtMs = ShardContext.NEVER_MS;
     private long firstSampleAtMs = Long.MAX_VALUE;
 
     private OutageSignClock(ShardState state, LongSupplier monotonicClock) {
@@ -46,9 +50,12 @@ public final class OutageSignClock implements StateListener {
         return signsSample.estimateWallClockMs(monotonicClock.getAsLong());
     }
 
-    /** Returns whether this node has followed the log for {@code durationMs}. A chunk that it applied earlier may have been old. */
-    public boolean hasFollowedFor(long durationMs) {
-        return firstSampleAtMs <= monotonicClock.getAsLong() - durationMs;
+    /**
+     * Returns whether {@link #estimateWallClockMs} shows whether the signs are older than {@code ageMs}. It may not if this node applied them
+     * with its first chunks, which were old by then.
+     */
+    public boolean canMeasureAge(long ageMs) {
+        return firstSampleAtMs <= Math.max(monotonicClock.getAsLong() - ageMs, signsAppliedAtMs - MIN_FOLLOWING_MS);
     }
 
     @Override
@@ -61,6 +68,7 @@ public final class OutageSignClock implements StateListener {
         }
         lastTimestampMs = chunk.getTimestampMs();
         OutageSigns stored = state.getHeader().getBank().getOutageSigns();
+        signsAppliedAtMs = stored.equals(signs) ? signsAppliedAtMs : nowMs;
         if (signsSample.epoch() == chunk.getEpoch() || !stored.equals(signs)) {
             signs = stored;
             signsSample = bestSample;
