@@ -68,6 +68,8 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [The bank proves its identity](bank-identity.md)
 - [Checking the bank's log](bank-log-checks.md)
 - [Reading the bank's log after an outage](bank-outages.md)
+- [One definition of an outage, for every shard](outage-definition.md)
+- [One gate before every send](send-gate.md)
 - [When a missing receipt proves something](receipt-lag.md)
 - [Refused requests](refused-requests.md)
 - [Rejected payouts stay pending](rejections.md)
