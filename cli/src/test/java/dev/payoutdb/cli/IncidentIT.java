@@ -106,16 +106,32 @@ class IncidentIT extends AbstractCommandTest {
                         .output())
                 .contains("0 resolved, 3 failed");
         runCommand(0, "uncertain", "list");
-        Path mixed = Files.writeString(directory.resolve("mixed.csv"), HEADER + """
+        String validRows = """
                 again,w0,10.01,USD,011000015,%1$d00,Worker,7x-0
                 7x-1,w1,10.01,USD,011000015,%1$d01,Worker,
-                7x-2,w2,99.00,USD,011000015,%1$d02,Worker,
-                orphan,w9,10.01,USD,011000015,%1$d09,Worker,absent
-                """.formatted(getAccountPrefix("7x")));
-        assertThat(runCommand(4, "pay", mixed.toString()).output())
-                .contains("1 new, 1 replayed, 1 conflicting, 1 rejected");
+                """;
+        Map<String, String> errorsByRow = Map.of(
+                "7x-2,w2,99.00,USD,011000015,%1$d02,Worker,",
+                "key 7x-2, which belongs to a payout with another amount",
+                "orphan,w9,10.01,USD,011000015,%1$d09,Worker,absent",
+                "orphan cannot replace absent",
+                "large,w9,999999999.00,USD,011000015,%1$d09,Worker,",
+                "large cannot be paid: amount_minor");
+        for (Map.Entry<String, String> error : errorsByRow.entrySet()) {
+            assertThat(runCommand(5, "pay", writeMixedRows(validRows + error.getKey()))
+                            .errorOutput())
+                    .contains(error.getValue());
+        }
+        assertThat(runCommand(4, "pay", writeMixedRows(validRows + "7x-2,w2,10.01,USD,011000015,%1$d02,Other Name,"))
+                        .output())
+                .contains("1 new, 1 replayed, 1 conflicting");
         awaitShard(shard ->
                 Long.valueOf(0).equals(shard.pendingCount()) && Long.valueOf(8).equals(shard.payoutCount()));
+    }
+
+    private String writeMixedRows(String rows) throws IOException {
+        return Files.writeString(directory.resolve("mixed.csv"), HEADER + rows.formatted(getAccountPrefix("7x")) + "\n")
+                .toString();
     }
 
     private void recoverLostRegion() throws Exception {

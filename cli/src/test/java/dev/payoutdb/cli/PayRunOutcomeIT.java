@@ -178,7 +178,8 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     private void countNoRejectedKeyOfAddedRows() throws Exception {
         PayRunClient run = client.openSession().openPayRun("added");
         payAddedRows(0, "added-1,1.00,\n");
-        payAddedRows(4, "added-2,2.00,\nadded-3,1.00,added-1\n");
+        assertThat(payAddedRows(5, "added-2,2.00,\nadded-3,1.00,added-1\n")).contains("added-3 cannot replace added-1");
+        assertThat(client.openSession().findPayout("added-2")).isEmpty();
         assertMissingCount(run, 0);
         payAddedRows(5, "added-4,4.00,\nfiles-1,5.00,\n");
         assertThat(payAddedRows(5, "added-4,4.00,\nfiles-1,1.00,\n")).contains("belongs to the pay run files");

@@ -12,7 +12,10 @@ public final class HoldTexts {
     public static String describeHold(Hold hold) {
         String state = switch (hold.state()) {
             case AWAITING_APPROVAL -> "The run is held until a second person approves it. See payoutdb pay-run review.";
-            case SCHEDULED -> "The run is scheduled.";
+            case SCHEDULED ->
+                hold.releaseAt() == null
+                        ? "The run is held until the outbox is resumed, because a threshold may be lost."
+                        : "The run is scheduled.";
             case RELEASED -> "The run was released at %s.".formatted(Text.formatTime(hold.releasedAt()));
             case CANCELLED -> "The run was cancelled while it was held.";
         };

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.PayoutSubmission;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -19,6 +20,7 @@ import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.cluster.ShardBackup;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import dev.payoutdb.simulation.workload.Results;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,34 @@ class LostThresholdTest extends HoldScenario {
         cluster.getShards().forEach(this::resumeOutbox);
 
         awaitReceipts(List.of(ANN.deriveKey("small"), BOB.deriveKey("small"), reissueKey));
+    }
+
+    @Test
+    void repeatsAPaidReplacementAfterARestore() {
+        startPayroll(1);
+        setSettings(SETTINGS, 0);
+        String key = BOB.deriveKey("january");
+        payRows(createRows("january", List.of(BOB)));
+        approveRun("january");
+        awaitState(key, PayoutState.PAID);
+        List<ShardBackup> backups = createBackups();
+        bank.returnPayout(key, "R01");
+        awaitState(key, PayoutState.DECLINED);
+        List<PayoutSubmission> replacement =
+                List.of(BOB.createRow("january", "corrected").withReplaces(key));
+        payRows(replacement);
+        approveRun("january");
+        awaitState("corrected", PayoutState.PAID);
+        restoreWithoutResume(backups);
+
+        Outcome repetition = runClient(createClient(replacement));
+
+        cluster.getShards().forEach(this::resumeOutbox);
+        setSettings(EmployerSettings.getDefaultInstance(), 1);
+        assertThat(repetition.countCommittedRows())
+                .as("committed rows of %s", repetition)
+                .isEqualTo(1);
+        assertThat(readPayout("corrected").getEvidence().getPayRunId()).isEqualTo("january");
     }
 
     @Test

@@ -30,6 +30,7 @@ import dev.payoutdb.simulation.runtime.SimulatedEventLoop;
 import dev.payoutdb.simulation.runtime.Site;
 import dev.payoutdb.simulation.workload.Approver;
 import dev.payoutdb.simulation.workload.Approver.Review;
+import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.temporal.TemporalAdjusters;
@@ -355,6 +356,32 @@ class PayDateTest extends HoldScenario {
         payRows(rows);
         cluster.runFor(15_000);
         assertThat(listHomeConditions()).doesNotContain("pay_runs_incomplete");
+    }
+
+    @Test
+    void reportsAnUnsubmittedRowAlthoughAnotherRowIsReissued() {
+        startPayroll(1);
+        runClient(createClient(createRows("friday", createSchedule(2_000), List.of(ANN, BOB)))
+                .killAfterRows(1));
+        String key = ANN.deriveKey("friday");
+        awaitState(key, PayoutState.PAID);
+        bank.returnPayout(key, "R01");
+        write(createSession(), Reissues.createRequest(awaitState(key, PayoutState.DECLINED)));
+
+        cluster.runFor(MINUTE_MS + 20_000);
+
+        assertThat(listHomeConditions()).contains("pay_runs_incomplete");
+    }
+
+    @Test
+    void refusesAnOldDateOfASalvagedFileIfNoFileWasLost() {
+        startPayroll(1);
+
+        Outcome outcome = runClient(createClient(
+                declareRun("friday").setSalvaged(true),
+                createRows("friday", createSchedule(-365 * DAY_MS), List.of(ANN))));
+
+        assertThat(outcome.reply().getError().getMessage()).contains("less than 24 hours ago");
     }
 
     @Test

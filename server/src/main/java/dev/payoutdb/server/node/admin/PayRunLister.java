@@ -72,7 +72,8 @@ final class PayRunLister {
                     .setPayRunId(payRunId)
                     .addAllTotals(run.getTotalsList())
                     .addAllOwedTotals(run.getOwedTotalsList())
-                    .setCancelled(run.hasCancelledBy());
+                    .setCancelled(run.hasCancelledBy())
+                    .setReplacementCount(run.getReplacementCount());
         }
     }
 }

@@ -218,15 +218,16 @@ final class FileHold {
     private Optional<Refusal> findTimeRefusal() {
         Duration lead =
                 Duration.ofMillis(time.releaseAtMs() - holds.getCommitLog().getEstimatedTimeMs());
-        boolean mayBeLost = file.getDeclaration().getSalvaged()
-                || mayRepeatLostActions()
-                || (time.releaseAtMs()
-                                <= home.context()
-                                        .getState()
-                                        .getLedgers()
-                                        .findDataLossTimeMs()
-                                        .orElse(0)
-                        && lead.toDays() > -MAX_LEAD_DAYS);
+        boolean mayBeLost =
+                (file.getDeclaration().getSalvaged() && home.homes().wageImport.hasLostFiles())
+                        || mayRepeatLostActions()
+                        || (time.releaseAtMs()
+                                        <= home.context()
+                                                .getState()
+                                                .getLedgers()
+                                                .findDataLossTimeMs()
+                                                .orElse(0)
+                                && lead.toDays() > -MAX_LEAD_DAYS);
         if (time.releaseAtMs() == 0 || (lead.toDays() < MAX_LEAD_DAYS && (lead.toDays() >= 0 || mayBeLost))) {
             return Optional.empty();
         }

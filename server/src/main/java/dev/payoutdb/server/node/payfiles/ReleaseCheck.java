@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.RunPayoutCounts;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.server.node.commit.CommitLog;
@@ -107,10 +108,10 @@ final class ReleaseCheck {
                 });
     }
 
-    private void checkRun(ByteString key, long payoutCount, List<String> foundIds) {
+    private void checkRun(ByteString key, RunPayoutCounts counts, List<String> foundIds) {
         String payRunId = parseRunId(key);
         StoredRunFiles run = homes.getHomeOf(payRunId).book().getRun(payRunId);
-        if (run.hasCancelledBy() || payoutCount >= run.getDeclaredKeyCount()) {
+        if (run.hasCancelledBy() || counts.countMissingRows(run) == 0) {
             homes.rows.putRow(key, ByteString.EMPTY);
             return;
         }

@@ -43,6 +43,7 @@ final class SealTally {
     private long runKeyCount;
     private long newKeyCount;
     private long undeclaredKeyCount;
+    private long undeclaredOriginalCount;
     private long undeclaredKeyHashSum;
     private boolean addsWage;
 
@@ -91,6 +92,7 @@ final class SealTally {
         addsWage |= !check.isInRun() && row.getReplaces().isEmpty();
         if (check.addsDeclaredKey()) {
             undeclaredKeyCount++;
+            undeclaredOriginalCount += row.getReplaces().isEmpty() && !check.isCorrection() ? 1 : 0;
             undeclaredKeyHashSum += ManifestTable.hashKey(row.getIdempotencyKey());
         }
     }
@@ -169,6 +171,7 @@ final class SealTally {
         }
         if (file.getOrigin() == Origin.DECLARED) {
             run.setDeclaredKeyCount(run.getDeclaredKeyCount() + undeclaredKeyCount)
+                    .setDeclaredOriginalCount(run.getDeclaredOriginalCount() + undeclaredOriginalCount)
                     .setDeclaredKeyHashSum(run.getDeclaredKeyHashSum() + undeclaredKeyHashSum);
         }
         if (file.getOrigin() == Origin.DECLARED || declared.getAllowRepeatedWages()) {

@@ -3,6 +3,7 @@ package dev.payoutdb.server.node.payfiles;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.payoutdb.core.payout.RunPayoutCounts;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.Envelope;
 import dev.payoutdb.core.proto.PayFileReply;
@@ -191,10 +192,14 @@ final class WageClient {
     }
 
     /** Sums the payouts of each of {@code payRunIds} over all shards, and calls exactly one of the callbacks. */
-    void countPayouts(List<String> payRunIds, Consumer<long[]> onCounted, IntConsumer onUnavailable) {
-        long[] counts = new long[payRunIds.size()];
-        Consumer<WageReply> addCounts =
-                reply -> Arrays.setAll(counts, index -> counts[index] + reply.getPayoutCounts(index));
+    void countPayouts(List<String> payRunIds, Consumer<RunPayoutCounts[]> onCounted, IntConsumer onUnavailable) {
+        RunPayoutCounts[] counts = new RunPayoutCounts[payRunIds.size()];
+        Arrays.fill(counts, RunPayoutCounts.NONE);
+        Consumer<WageReply> addCounts = reply -> Arrays.setAll(
+                counts,
+                index -> counts[index].add(new RunPayoutCounts(
+                        reply.getPayoutCounts(index),
+                        reply.getReplacementCountsCount() == 0 ? 0 : reply.getReplacementCounts(index))));
         sendCalls(
                 IntStream.range(0, context.getTopology().getShardCount())
                         .mapToObj(shard ->

@@ -103,7 +103,8 @@ public final class WageServer {
         query.getLookupsList().forEach(lookup -> reply.addResults(lookUp(lookup)));
         for (String payRunId : query.getCountPayRunIdsList()) {
             StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
-            reply.addPayoutCounts(run == null ? 0 : run.getPayoutCount());
+            reply.addPayoutCounts(run == null ? 0 : run.getPayoutCount())
+                    .addReplacementCounts(run == null ? 0 : run.getReplacementCount());
         }
         if (query.hasScanRuns()) {
             addRuns(query.getScanRuns(), query.getHomeShard(), reply);

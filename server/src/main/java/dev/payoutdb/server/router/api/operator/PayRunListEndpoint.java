@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.RunPayoutCounts;
 import dev.payoutdb.core.payout.Totals;
 import dev.payoutdb.core.proto.AdminReply;
 import dev.payoutdb.core.proto.AdminRequest;
@@ -212,15 +213,15 @@ public final class PayRunListEndpoint {
         json.writeBooleanField(
                 "has_cancellation",
                 run.files().hasCancelledBy() || parts.stream().anyMatch(PayRunPage.Part::getCancelled));
-        long payoutCount = parts.stream()
-                .flatMap(part -> part.getTotalsList().stream())
-                .mapToLong(Total::getCount)
-                .sum();
+        RunPayoutCounts counts = parts.stream()
+                .map(part -> new RunPayoutCounts(
+                        part.getTotalsList().stream().mapToLong(Total::getCount).sum(), part.getReplacementCount()))
+                .reduce(RunPayoutCounts.NONE, RunPayoutCounts::add);
         JsonValues.writeOptionalNumber(
                 json,
                 "missing_count",
                 run.files().getPayTimeMs() != 0 && isComplete,
-                Math.max(0, run.files().getDeclaredKeyCount() - payoutCount));
+                counts.countMissingRows(run.files()));
         JsonValues.writeArray(json, "totals", sumTotals(parts, PayRunPage.Part::getTotalsList), JsonValues::writeTotal);
         JsonValues.writeArray(
                 json, "owed", sumTotals(parts, PayRunPage.Part::getOwedTotalsList), JsonValues::writeTotal);
