@@ -5,6 +5,7 @@ import dev.payoutdb.client.model.Finding;
 import dev.payoutdb.client.model.PayFile;
 import dev.payoutdb.client.model.PayoutRequest;
 import dev.payoutdb.client.model.Problem;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
@@ -39,22 +40,47 @@ public final class PayFileClient {
      * any order. An invalid row fails the call, and {@link #findInvalidRowIndex} names it.
      */
     public void addRows(int firstRowIndex, List<PayoutRequest> rows) {
-        for (int start = 0; start < rows.size(); start += executor.getBatchSize()) {
-            addPage(firstRowIndex + start, rows.subList(start, Math.min(rows.size(), start + executor.getBatchSize())));
-        }
+        uploadRows(firstRowIndex, rows, false);
     }
 
-    private void addPage(int firstRowIndex, List<PayoutRequest> rows) {
+    /** Returns the number of uploaded rows. With {@code skipsInvalidRows}, an invalid row is left out. */
+    int uploadRows(int firstRowIndex, List<PayoutRequest> rows, boolean skipsInvalidRows) {
+        int rowCount = 0;
+        for (int start = 0; start < rows.size(); start += executor.getBatchSize()) {
+            List<PayoutRequest> page = rows.subList(start, Math.min(rows.size(), start + executor.getBatchSize()));
+            rowCount += addPage(firstRowIndex + rowCount, page, skipsInvalidRows);
+        }
+        return rowCount;
+    }
+
+    private int addPage(int firstRowIndex, List<PayoutRequest> page, boolean skipsInvalidRows) {
+        List<PayoutRequest> rows = new ArrayList<>(page);
+        while (!rows.isEmpty()) {
+            try {
+                postRows(firstRowIndex, rows);
+                break;
+            } catch (PayoutdbException error) {
+                if (error.getProblem().status() == 413 && rows.size() > 1) {
+                    int middle = rows.size() / 2;
+                    int firstCount = addPage(firstRowIndex, rows.subList(0, middle), skipsInvalidRows);
+                    return firstCount
+                            + addPage(firstRowIndex + firstCount, rows.subList(middle, rows.size()), skipsInvalidRows);
+                }
+                OptionalInt rowIndex = findInvalidRowIndex(error);
+                if (!skipsInvalidRows || rowIndex.isEmpty()) {
+                    throw error;
+                }
+                rows.remove(rowIndex.getAsInt() - firstRowIndex);
+            }
+        }
+        return rows.size();
+    }
+
+    private void postRows(int firstRowIndex, List<PayoutRequest> rows) {
         try {
             post("/rows", new Rows(firstRowIndex, rows));
         } catch (PayoutdbException error) {
             Problem problem = error.getProblem();
-            if (problem.status() == 413 && rows.size() > 1) {
-                int middle = rows.size() / 2;
-                addPage(firstRowIndex, rows.subList(0, middle));
-                addPage(firstRowIndex + middle, rows.subList(middle, rows.size()));
-                return;
-            }
             Matcher field = ROW_FIELD.matcher(String.valueOf(problem.field()));
             throw field.matches()
                     ? PayoutdbException.create(problem.withField(

@@ -13,7 +13,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunAdmission implements RequestExecutor.PartCheck<PayoutRequest> {
     private final Session session;
-    private final int batchSize;
 
     /** The runs that are not declared yet. */
     private final Map<String, List<PayoutRequest>> rowsByRun = new HashMap<>();
@@ -33,9 +31,8 @@ final class RunAdmission implements RequestExecutor.PartCheck<PayoutRequest> {
     /** After one retry timeout, each further run would wait for its own. */
     private @Nullable Problem outage;
 
-    RunAdmission(Session session, List<PayoutRequest> requests, int batchSize) {
+    RunAdmission(Session session, List<PayoutRequest> requests) {
         this.session = session;
-        this.batchSize = batchSize;
         for (PayoutRequest request : requests) {
             if (request.payRunId() != null) {
                 rowsByRun
@@ -114,7 +111,8 @@ final class RunAdmission implements RequestExecutor.PartCheck<PayoutRequest> {
             }
             throw error;
         }
-        int rowCount = uploadRows(file, rows);
+        // An invalid row gets its own error when it is submitted.
+        int rowCount = file.uploadRows(0, rows, true);
         if (rowCount > 0) {
             file.sealFile(rowCount, null);
         }
@@ -124,29 +122,7 @@ final class RunAdmission implements RequestExecutor.PartCheck<PayoutRequest> {
     private boolean areAdmitted(PayFileRequest declaration, List<PayoutRequest> rows) {
         PayFileClient file =
                 session.declarePayFile(declaration.withControlTotal(new ControlTotal((long) rows.size(), null)));
-        return uploadRows(file, rows) == rows.size()
+        return file.uploadRows(0, rows, true) == rows.size()
                 && file.checkFile(rows.size(), null).knownRowCount() == rows.size();
-    }
-
-    private int uploadRows(PayFileClient file, List<PayoutRequest> rows) {
-        int rowCount = 0;
-        for (int start = 0; start < rows.size(); start += batchSize) {
-            rowCount += addValidRows(file, rowCount, rows.subList(start, Math.min(rows.size(), start + batchSize)));
-        }
-        return rowCount;
-    }
-
-    /** Returns the number of uploaded rows. An invalid row is left out, and gets its own error when it is submitted. */
-    private static int addValidRows(PayFileClient file, int firstRowIndex, List<PayoutRequest> page) {
-        List<PayoutRequest> rows = new ArrayList<>(page);
-        while (true) {
-            try {
-                file.addRows(firstRowIndex, rows);
-                return rows.size();
-            } catch (PayoutdbException.InvalidRequestException error) {
-                OptionalInt rowIndex = PayFileClient.findInvalidRowIndex(error);
-                rows.remove(rowIndex.orElseThrow(() -> error) - firstRowIndex);
-            }
-        }
     }
 }

@@ -95,7 +95,7 @@ public final class Session {
                         Map.of("payouts", batch),
                         (reply, isAuthentic) ->
                                 ((BatchResults) reply).answersItems(batch, Session::isCommitOf, isAuthentic)),
-                new RunAdmission(this, requests, executor.getBatchSize()),
+                new RunAdmission(this, requests),
                 tokens);
     }
 

@@ -9,8 +9,8 @@ import java.util.Set;
  * it replaces exactly those, and the tokens of concurrent replies accumulate until a request carries them all.
  */
 final class SessionTokens {
-    /** The routers accept 20 KiB of headers. */
-    private static final int MAX_HEADER_LENGTH = 12 * 1024;
+    /** Proxies commonly accept 8 KiB in one header, or in all together. */
+    private static final int MAX_HEADER_LENGTH = 6 * 1024;
 
     private final Set<String> tokens = new LinkedHashSet<>();
 

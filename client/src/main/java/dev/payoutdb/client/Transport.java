@@ -229,7 +229,10 @@ final class Transport implements AutoCloseable {
                 .header("Authorization", authorization)
                 .header(REQUEST_ID_HEADER, requestId);
         if (request.employer() != null) {
-            builder.header("Payoutdb-Employer", request.employer());
+            // A router refuses the request if a proxy has dropped the first header, instead of acting for another
+            // employer.
+            builder.header("Payoutdb-Employer", request.employer())
+                    .header("Accept", "*/*;employer=" + request.employer());
         }
         if (!tokens.isEmpty()) {
             builder.header("Session-Token", String.join(",", tokens));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -329,6 +330,15 @@ class PayoutdbClientTest {
             assertThat(session.getToken()).isEqualTo("final");
         }
         assertThat(tokens.getLast()).isEqualTo("c".repeat(5_000) + ",merged");
+    }
+
+    @Test
+    void keepsItsTokenHeaderWithinAProxysUsualLimit() {
+        List<String> manyTokens =
+                IntStream.range(0, 400).mapToObj("%036d"::formatted).toList();
+
+        assertThat(String.join(",", SessionTokens.selectFittingPrefix(manyTokens)))
+                .hasSizeLessThan(8_000);
     }
 
     @Test

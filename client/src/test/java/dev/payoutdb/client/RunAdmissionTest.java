@@ -13,11 +13,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,6 +36,8 @@ class RunAdmissionTest {
     private final Set<String> admittedKeys = ConcurrentHashMap.newKeySet();
     private final Map<String, List<String>> keysByFile = new ConcurrentHashMap<>();
     private volatile int maxBatchRowCount = Integer.MAX_VALUE;
+    private volatile int maxUploadRowCount = Integer.MAX_VALUE;
+    private final AtomicInteger oversizedUploadCount = new AtomicInteger();
     private volatile boolean requiresControlTotal;
 
     @Test
@@ -78,14 +82,25 @@ class RunAdmissionTest {
         assertThat(admittedKeys).hasSize(2);
     }
 
+    @Test
+    void uploadsEachRowOnceThroughAProxyThatLimitsTheBody() throws IOException {
+        maxUploadRowCount = 2;
+
+        submitKeys(4, "a1 a2 a3 a4? a5");
+
+        assertThat(keysByFile.get("f0")).containsExactly("a1", "a2", "a3", "a5");
+        assertThat(oversizedUploadCount).hasValue(1);
+    }
+
     /** Returns "ok" or the error's code for each key. */
     private List<String> submitKeys(int batchSize, String keys) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::sendReply);
         server.start();
         URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-        try (PayoutdbClient client =
-                new PayoutdbClient(new ClientOptions(List.of(url), "secret").setBatchSize(batchSize))) {
+        try (PayoutdbClient client = new PayoutdbClient(new ClientOptions(List.of(url), "secret")
+                .setBatchSize(batchSize)
+                .setRetryTimeout(Duration.ofSeconds(2)))) {
             return client
                     .openSession()
                     .submitPayouts(Stream.of(keys.split(" ", -1))
@@ -138,6 +153,16 @@ class RunAdmissionTest {
         String fileId = path.split("/", -1)[3];
         List<String> fileKeys = keysByFile.get(fileId);
         if (!path.endsWith("/seal")) {
+            if (keys.size() > maxUploadRowCount) {
+                oversizedUploadCount.incrementAndGet();
+                return new Reply(413, "");
+            }
+            if (keys.contains("a4?")) {
+                return new Reply(
+                        400,
+                        "{\"status\": 400, \"code\": \"invalid_request\", \"detail\": \"\", \"field\": \"payouts[%d].amount_minor\"}"
+                                .formatted(keys.indexOf("a4?")));
+            }
             fileKeys.addAll(keys);
             return formatFile(fileId, "open", 0);
         }

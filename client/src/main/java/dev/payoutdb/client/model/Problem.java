@@ -45,7 +45,7 @@ public record Problem(
     /** Returns whether the same request may succeed later. */
     @JsonIgnore
     public boolean isTransient() {
-        return isUnanswered() || status == 408 || status == 429 || status >= 500;
+        return (isUnanswered() && status != 413) || status == 408 || status == 429 || status >= 500;
     }
 
     /** Returns whether the request got no usable reply from a router. */
