@@ -95,6 +95,15 @@ class CancelPayrollFileTest {
         assertThat(cancelledKeys).containsExactly("k1");
     }
 
+    @Test
+    void exitsWithTheCodeOfAMissingRole() throws IOException {
+        new ScriptedRouter(directory, (endpoint, _) -> endpoint.equals("/v1/payout-lookups") ? """
+                        {"payout": {"idempotency_key": "k1", "amount_minor": 100, "currency": "USD", "state": "pending"}}""" : """
+                        {"error": {"status": 403, "code": "forbidden", "detail": "The role auditor may not cancel."}}""")
+                .runCommand("cancel", "k1", "--reason=test", "--yes")
+                .expectExit(8);
+    }
+
     private CommandRun cancelFile(List<String> storedKeys, String... lines) throws IOException {
         Path path = Files.write(directory.resolve("wages.csv"), List.of(lines));
         ScriptedRouter router = new ScriptedRouter(directory, (endpoint, item) -> {

@@ -21,6 +21,7 @@ import dev.payoutdb.cli.support.TotalsBuilder;
 import dev.payoutdb.client.ClientOptions;
 import dev.payoutdb.client.OperatorClient;
 import dev.payoutdb.client.PayoutdbClient;
+import dev.payoutdb.client.PayoutdbException;
 import dev.payoutdb.client.Result;
 import dev.payoutdb.client.model.Payout;
 import dev.payoutdb.client.model.Problem;
@@ -455,6 +456,9 @@ abstract class KeyActionCommand extends OperatorCommand {
                     batch -> actOnUnchangedRows(client, batch)))) {
                 KeyFile.Row row = roundRows.next();
                 Problem error = result.error();
+                if (error != null && (error.status() == 401 || error.status() == 403)) {
+                    throw PayoutdbException.create(error);
+                }
                 KeyResult keyResult = error == null
                         ? describeSuccess(row.idempotencyKey(), result.getOrThrow())
                         : new KeyResult(row.idempotencyKey(), error.code(), error.detail());

@@ -126,6 +126,16 @@ public record ProcessSecrets(Path directory) {
                     SecretFiles.checkPermissions(file);
                 }
             }
+            for (Path path : List.of(
+                    directory,
+                    getAuthorityCertificate(),
+                    getCertificate(),
+                    getHttpsCertificate(),
+                    getZooKeeperTrustStore())) {
+                if (Files.exists(path)) {
+                    SecretFiles.checkWriteAccess(path);
+                }
+            }
             X509Certificate certificate = readCertificate();
             certificate.checkValidity();
             X500Principal expected = ProcessSubject.create(topology, processName);

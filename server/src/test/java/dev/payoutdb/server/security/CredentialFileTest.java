@@ -42,6 +42,16 @@ class CredentialFileTest {
     }
 
     @Test
+    void refusesAFileWithASecondValue() throws IOException {
+        file.add("alice", Role.CLIENT);
+        String beforeRevocation = Files.readString(file.getPath());
+        file.revoke("alice");
+        Files.writeString(file.getPath(), beforeRevocation + Files.readString(file.getPath()));
+
+        assertThatThrownBy(file::read).hasMessageContaining("credentials.json");
+    }
+
+    @Test
     void storesNoTokenAndIsPrivate() throws IOException {
         String token = file.add("payroll", Role.CLIENT);
 

@@ -10,12 +10,14 @@ import dev.payoutdb.server.config.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,19 @@ class DeploymentSecretsTest {
         Files.setPosixFilePermissions(secrets.getPrivateKey(), PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> secrets.verify(topology.toTopology(), "router"))
                 .hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void refusesATrustStoreOrADirectoryThatOthersCanChange() throws Exception {
+        ProcessSecrets secrets = locateSecrets("node-0-0");
+        Path secretsDirectory = secrets.getCertificate().getParent();
+        for (Path path : List.of(secretsDirectory.resolve("transport-ca.pem"), secretsDirectory)) {
+            Set<PosixFilePermission> original = Files.getPosixFilePermissions(path);
+            Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xrwx"));
+            assertThatThrownBy(() -> secrets.verify(topology.toTopology(), "node-0-0"))
+                    .hasMessageContaining("chmod go-w " + path);
+            Files.setPosixFilePermissions(path, original);
+        }
     }
 
     private X509Certificate readZooKeeperCertificate(String name) throws Exception {

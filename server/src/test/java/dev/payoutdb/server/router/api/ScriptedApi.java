@@ -101,7 +101,7 @@ final class ScriptedApi implements AutoCloseable, Network {
                 .body();
     }
 
-    private HttpResponse<String> sendRequest(String path, HttpRequest.Builder request)
+    HttpResponse<String> sendRequest(String path, HttpRequest.Builder request)
             throws IOException, InterruptedException {
         return client.send(buildRequest(path, request), HttpResponse.BodyHandlers.ofString());
     }

@@ -127,6 +127,14 @@ public final class Dispatcher {
     }
 
     private static EmployerScope selectScope(HttpServerRequest request, Route route, Credential credential) {
+        String accept = request.getHeader(HttpHeaders.ACCEPT);
+        if (accept != null
+                && accept.contains(";employer=")
+                && !request.headers().contains(EMPLOYER)) {
+            // The SDK names its employer here too, because every proxy passes this header on.
+            throw Problem.createInvalidField(
+                    "employer", "is missing, because a proxy has dropped the header " + EmployerScope.HEADER);
+        }
         if (route.getAccess().isClusterWide() && !credential.isClusterWide()) {
             throw new Problem(
                     ProblemCode.FORBIDDEN,
