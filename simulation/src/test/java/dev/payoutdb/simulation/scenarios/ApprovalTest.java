@@ -119,7 +119,7 @@ class ApprovalTest extends HoldScenario {
     void addsUpTheRunsOf24HoursByTheWitnessesClocks() {
         startEmployer(1);
         payRows(createEmployerRows(RUN + "-a", DAN));
-        advanceClocks(2 * DAY_MS);
+        stepNodeClocks(2 * DAY_MS);
         payRows(createEmployerRows(RUN + "-b", EVE));
         assertPaymentCount(1, DAN);
         assertPaymentCount(0, EVE);

@@ -95,7 +95,7 @@ class LostFilePartTest extends HoldScenario {
     @Test
     void refusesThePartByAClockThatIsBehindTheLoss() {
         loseFileOfJanuary();
-        advanceClocks(-HOUR_MS);
+        stepNodeClocks(-HOUR_MS);
         payOtherVersion();
 
         assertPartIsRefused();

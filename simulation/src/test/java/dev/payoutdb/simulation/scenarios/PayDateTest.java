@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.RunHoldView;
 import dev.payoutdb.core.proto.StoredPayout;
+import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
@@ -67,7 +68,7 @@ class PayDateTest extends HoldScenario {
         startPayroll(seed);
         payAt("friday", createSchedule(DAY_MS), ANN, BOB);
 
-        advanceClocks(2 * DAY_MS);
+        stepNodeClocks(2 * DAY_MS);
         getWitness(Site.EAST).getLoop().stepWallClock(2 * DAY_MS);
         assertPaymentCount(0, ANN, BOB);
         assertThat(listHomeConditions()).contains("releases_delayed");
@@ -304,7 +305,11 @@ class PayDateTest extends HoldScenario {
     void rebuildsALostHoldThatIsOlderThanTheRebuiltClaims() {
         startLosingHomeRecords(1);
         payAt("friday", createSchedule(DAY_MS), BOB);
-        advanceClocks(40 * DAY_MS);
+        // The first witnesses keep their time, so that the lost primary releases nothing.
+        stepNodeClocks(40 * DAY_MS);
+        cluster.findMachines(machine -> machine.getSpec().kind() == ProcessKind.WITNESS
+                        && machine.getSpec().witnessGroup().equals(ClusterConfig.SPARE_WITNESS_GROUP))
+                .forEach(witness -> witness.getLoop().stepWallClock(40 * DAY_MS));
 
         recoverHomeShard();
         cluster.runFor(3_000);

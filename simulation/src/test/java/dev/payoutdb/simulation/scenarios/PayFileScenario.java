@@ -212,7 +212,16 @@ abstract class PayFileScenario extends ForcedScenario {
         cluster.runFor(1_000);
     }
 
+    /** Lets time pass on the clocks by which wages age. */
     void advanceClocks(long stepMs) {
+        stepNodeClocks(stepMs);
+        cluster.findMachines(machine -> machine.getSpec().kind() == ProcessKind.WITNESS && machine.isRunning())
+                .forEach(witness -> witness.getLoop().stepWallClock(stepMs));
+        cluster.runFor(500);
+    }
+
+    /** Makes the nodes' clocks wrong. */
+    void stepNodeClocks(long stepMs) {
         cluster.findMachines(machine -> machine.getSpec().kind() == ProcessKind.NODE)
                 .forEach(node -> node.getLoop().stepWallClock(stepMs));
     }

@@ -92,7 +92,7 @@ final class FileExpiry {
         /** A deleted file is as old as any. */
         boolean isOlder(long ageMs) {
             StoredPayFile file = home.book().getFile(number);
-            return !file.hasId() || home.context().getWallClockMs() - file.getCreatedAtMs() > ageMs;
+            return !file.hasId() || home.homes().getExpiryTimeMs() - file.getCreatedAtMs() > ageMs;
         }
 
         /** An admitted file loses only its findings. */

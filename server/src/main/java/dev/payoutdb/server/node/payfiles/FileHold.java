@@ -88,7 +88,8 @@ final class FileHold {
             StoredRunHold hold =
                     holds.getBook().getHold(otherFile.getDeclaration().getPayRunId());
             return HoldBook.findRelease(hold, otherFile.getHold().getId())
-                    .map(release -> followsClosely(release.getReleasedAtMs()))
+                    // Release 0.7.0 stored 0 if it did not know the time.
+                    .map(release -> release.getReleasedAtMs() == 0 || followsClosely(release.getReleasedAtMs()))
                     .orElseGet(() -> hold.hasCancelledBy()
                             ? followsClosely(getPlannedTimeMs(otherFile))
                             : isNearUnreleased(otherFile.getReleaseAtMs()));
@@ -96,13 +97,13 @@ final class FileHold {
     }
 
     private boolean followsClosely(long payTimeMs) {
-        return Math.max(0, Math.max(time.releaseAtMs(), home.context().getWallClockMs()) - payTimeMs)
+        return Math.max(0, Math.max(time.releaseAtMs(), home.homes().getTimeMs()) - payTimeMs)
                 < home.context().getSetting(Setting.DUPLICATE_WINDOW_MS);
     }
 
     /** Without a date, either file may be a repetition that has lost it. */
     private boolean isNearUnreleased(long releaseAtMs) {
-        long nowMs = home.context().getWallClockMs();
+        long nowMs = home.homes().getTimeMs();
         long distanceMs = releaseAtMs == 0 || time.releaseAtMs() == 0
                 ? 0
                 : Math.abs(Math.max(releaseAtMs, nowMs) - Math.max(time.releaseAtMs(), nowMs));

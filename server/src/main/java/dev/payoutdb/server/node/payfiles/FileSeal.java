@@ -473,7 +473,7 @@ final class FileSeal {
 
         private void admitFile(StoredPayFile.Builder result) {
             String payRunId = file.getDeclaration().getPayRunId();
-            result.setState(State.ADMITTED).setReleasedAtMs(home.context().getWallClockMs());
+            result.setState(State.ADMITTED).setReleasedAtMs(home.homes().getTimeMs());
             book.updateRun(payRunId, changed -> tally.addToRun(result, changed));
             hold.holdIfNeeded(result);
             finish(PayFileReply.newBuilder().setFile(book.putFile(result)));

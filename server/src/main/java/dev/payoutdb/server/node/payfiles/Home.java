@@ -30,7 +30,7 @@ final class Home {
 
     /** The retention of an admitted file's claims begins when it is paid, which an approval can delay without limit. */
     private boolean isExpired(StoredPayFile file) {
-        long oldestTimeMs = context().getWallClockMs() - ClaimIndex.RETENTION_MS;
+        long oldestTimeMs = homes.getExpiryTimeMs() - ClaimIndex.RETENTION_MS;
         if (FileHold.getPlannedTimeMs(file) >= oldestTimeMs) {
             return false;
         }
@@ -90,9 +90,6 @@ final class Home {
             declaration.setPeriod(run.getPeriod());
         }
         return book.createFile(
-                declaration.build(),
-                origin,
-                context().environment().createRandomId(),
-                context().getWallClockMs());
+                declaration.build(), origin, context().environment().createRandomId(), homes.getTimeMs());
     }
 }

@@ -116,7 +116,7 @@ final class HomeRebuild {
     }
 
     private void scanShards(long requiredEpoch) {
-        long nowMs = context.getWallClockMs();
+        long nowMs = Math.min(context.getWallClockMs(), homes.getTimeMs());
         PayoutScan recentPayouts = PayoutScan.newBuilder()
                 .setSinceMs(nowMs - ClaimIndex.RETENTION_MS)
                 .setWithoutRunSinceMs(nowMs - context.getSetting(Setting.DUPLICATE_WINDOW_MS))

@@ -37,6 +37,16 @@ final class Homes {
         holds = new Holds(this, scope, commitLog, maySeal);
     }
 
+    /** Returns the time by which files are dated and compared. One wrong clock, even this node's, can neither advance nor delay it. */
+    long getTimeMs() {
+        return holds.getCommitLog().getEstimatedTimeMs();
+    }
+
+    /** Returns the time by which files and claims expire. Two witnesses have reached it, and it is 0 until they reply. */
+    long getExpiryTimeMs() {
+        return holds.getCommitLog().getWitnessTimeMs();
+    }
+
     boolean isHome(String employer) {
         return context.getTopology().getShardMap().getHomeShard(employer) == context.shard();
     }

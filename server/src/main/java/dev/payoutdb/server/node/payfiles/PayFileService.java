@@ -117,6 +117,7 @@ public final class PayFileService {
         rows.queueTask(1, rebuild::startIfHome);
         rows.queueTask(1, () -> paymentClaims.rebuildClaims(scope));
         rows.queueTask(1, defaultRules::resumeAnnouncement);
+        rows.queueTask(1, () -> AccountIndexBackfill.start(homes));
         new FileExpiry(homes, scope).start();
         homes.holds.start();
     }
@@ -334,6 +335,19 @@ public final class PayFileService {
         }
         if (request.getKeysWithoutRunCount() > 0 && !employer.getHasPayoutsWithoutRun()) {
             home.book().updateEmployer(changed -> changed.setHasPayoutsWithoutRun(true));
+        }
+        if (request.getReissuesCount() > 0) {
+            if (maySeal()) {
+                new ReissueAdmitter(
+                                home,
+                                request,
+                                refusals -> reply.accept(
+                                        content.putAllRefusedReissues(refusals).build()))
+                        .start();
+            } else {
+                refuse.run();
+            }
+            return;
         }
         if (request.getRunsCount() == 0) {
             rows.awaitCommit(() -> reply.accept(content.build()));

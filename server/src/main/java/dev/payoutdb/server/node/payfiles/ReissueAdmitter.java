@@ -171,7 +171,7 @@ final class ReissueAdmitter {
         book.putFile(book.getFile(fileNumber).toBuilder()
                 .setState(State.ADMITTED)
                 .setAccountIndexedAttempt(0)
-                .setReleasedAtMs(home.context().getWallClockMs()));
+                .setReleasedAtMs(home.homes().getTimeMs()));
         for (WageClaim row : admitted) {
             WageClaim claim = row.toBuilder().setFileNumber(fileNumber).build();
             index.addWage(index.readCandidates(claim), claim);

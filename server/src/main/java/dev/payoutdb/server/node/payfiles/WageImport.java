@@ -72,7 +72,7 @@ final class WageImport {
     boolean followsLoss() {
         OptionalLong lossAtMs = context.getState().getLedgers().findStartTimeMs(getLossEpoch());
         return lossAtMs.isPresent()
-                && context.getWallClockMs() - lossAtMs.getAsLong() < context.getSetting(Setting.DUPLICATE_WINDOW_MS);
+                && homes.getTimeMs() - lossAtMs.getAsLong() < context.getSetting(Setting.DUPLICATE_WINDOW_MS);
     }
 
     /** Returns whether the shards may have payouts of runs that no file lists. */
@@ -194,7 +194,7 @@ final class WageImport {
                         declaration.build(),
                         Origin.REBUILT,
                         context.environment().createRandomId(),
-                        context.getWallClockMs())
+                        homes.getTimeMs())
                 .getId()
                 .getNumber();
         List<WageClaim> claims =
