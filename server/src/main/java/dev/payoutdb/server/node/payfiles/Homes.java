@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 final class Homes {
     private static final ByteString SHARD_KEY = HomeKeys.createShardKey('s', ByteString.EMPTY);
 
+    /** The witnesses' time advances only with their replies, so a clock that is this close to it orders files better. */
+    private static final long MAX_CLOCK_OFFSET_MS = 60_000;
+
     final ShardContext context;
     final HomeRows rows;
     final WageClient shards;
@@ -37,9 +40,11 @@ final class Homes {
         holds = new Holds(this, scope, commitLog, maySeal);
     }
 
-    /** Returns the time by which files are dated and compared. One wrong clock, even this node's, can neither advance nor delay it. */
+    /** Returns the time by which files are dated and compared. One wrong clock, even this node's, shifts it by at most a minute. */
     long getTimeMs() {
-        return holds.getCommitLog().getEstimatedTimeMs();
+        long ownTimeMs = context.getWallClockMs();
+        long estimatedTimeMs = holds.getCommitLog().getEstimatedTimeMs();
+        return Math.abs(ownTimeMs - estimatedTimeMs) <= MAX_CLOCK_OFFSET_MS ? ownTimeMs : estimatedTimeMs;
     }
 
     /** Returns the time by which files and claims expire. Two witnesses have reached it, and it is 0 until they reply. */
