@@ -133,6 +133,17 @@ public interface BankProvider extends AutoCloseable {
         return List.of();
     }
 
+    /** Returns whether the adapter passes accepted payouts on later. It is then closed as soon as the topology no longer names it. */
+    default boolean deliversInBackground() {
+        return false;
+    }
+
+    /**
+     * Tells an adapter that {@linkplain #deliversInBackground delivers in the background}, before its closing, that its retired bank has
+     * left the topology. The cluster may now replace the payouts that it has yet to pass on. Any thread may call it.
+     */
+    default void reportBankRemoved() {}
+
     /** Releases connections and threads. It may block, and is not called on the loop. */
     @Override
     default void close() {}

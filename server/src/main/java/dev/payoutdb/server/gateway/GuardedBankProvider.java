@@ -194,6 +194,16 @@ final class GuardedBankProvider implements BankProvider {
     }
 
     @Override
+    public boolean deliversInBackground() {
+        return testGuarded(adapter::deliversInBackground);
+    }
+
+    @Override
+    public void reportBankRemoved() {
+        runGuarded(adapter::reportBankRemoved, _ -> {});
+    }
+
+    @Override
     public void close() {
         runGuarded(adapter::close, _ -> {});
     }

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps an adapter open for each provider of a gateway's topology file, and opens it anew when its options or its
- * credential change. A provider that the file no longer names stays open for as long as a shard uses it.
+ * credential change. A provider that the file no longer names stays open for as long as a shard uses it, unless
+ * its adapter would go on delivering.
  */
 final class ProviderAdapters implements ProviderSource {
     private static final Logger LOG = LoggerFactory.getLogger(ProviderAdapters.class);
@@ -125,7 +126,18 @@ final class ProviderAdapters implements ProviderSource {
         }
         clientCertificateExpiry = findClientCertificateExpiry(next.values());
         lastUsedAtMs.values().removeIf(usedAtMs -> loop.monotonicMillis() - usedAtMs > UNUSED_TIMEOUT_MS);
-        Maps.filterKeys(adapters, lastUsedAtMs::containsKey).forEach(next::putIfAbsent);
+        Set<String> namedIds = Set.copyOf(next.keySet());
+        Maps.filterKeys(adapters, id -> !namedIds.contains(id)).forEach((id, adapter) -> {
+            if (!adapter.provider().deliversInBackground()) {
+                if (lastUsedAtMs.containsKey(id)) {
+                    next.put(id, adapter);
+                }
+            } else if (!id.equals(providers.firstEntry().getKey())
+                    && namedIds.stream().noneMatch(other -> isSameBank(id, other))) {
+                // One wrong file can lack the current bank, and must not stop the other gateways' deliveries.
+                adapter.provider().reportBankRemoved();
+            }
+        });
         current.listWithRetired()
                 .forEach(config -> bankAccountIds.compute(config.formatId(), (_, _) -> config.bankAccountId()));
         adapters = next;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.payoutdb.core.proto.Destination;
+import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.runtime.Conditions;
 import dev.payoutdb.server.config.ProviderConfig;
 import dev.payoutdb.server.config.TestTopologies;
@@ -17,8 +19,19 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.sshd.common.config.keys.KeyUtils;
+import org.apache.sshd.common.config.keys.PublicKeyEntry;
+import org.apache.sshd.common.keyprovider.KeyPairProvider;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +106,69 @@ class ProviderAdaptersTest {
             adapters.getProviders().values().forEach(BankProvider::close);
             bank.stop(0);
         }
+    }
+
+    /** The adapter {@code nacha} would go on sending files, and would keep its index locked. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dropsAnAdapterThatDeliversInTheBackgroundAtItsRemoval(boolean wasRetired, @TempDir Path directory)
+            throws IOException, GeneralSecurityException {
+        String url = "://127.0.0.1:" + TestTopologies.allocateAddress().port();
+        Map<String, String> options = new HashMap<>(Map.of(
+                "destination",
+                "021000021",
+                "destination_name",
+                "Bank",
+                "origin",
+                "1234567890",
+                "origin_name",
+                "Payroll",
+                "company_id",
+                "1",
+                "cut_offs",
+                LocalTime.now(ZoneId.of("America/New_York")).plusHours(12).toString(),
+                "user",
+                "payroll"));
+        options.put("archive", directory.resolve("archive").toString());
+        options.put(
+                "host_key",
+                PublicKeyEntry.toString(KeyUtils.generateKeyPair(KeyPairProvider.SSH_ED25519, 256)
+                        .getPublic()));
+        ProviderConfig earlier =
+                createProvider("sftp" + url, "bank-token", null).withAdapter("nacha", options);
+        TopologySource source = new TopologySource(
+                createTopology(wasRetired ? createProvider("http" + url, "bank-token", List.of(earlier)) : earlier));
+        DeploymentSecrets.generate(source.getFile(), directory.resolve("secrets"), "token");
+        ProviderAdapters adapters = openAdapters(source, directory);
+        BankProvider removed = adapters.getProviders().get(earlier.formatId());
+        try {
+            await().until(removed::isReady);
+            removed.submit(
+                    List.of(PayoutRequest.newBuilder()
+                            .setIdempotencyKey("k")
+                            .setAmountMinor(1)
+                            .setCurrency("USD")
+                            .setDestination(Destination.newBuilder()
+                                    .setRoutingNumber("011000015")
+                                    .setAccountNumber("1"))
+                            .build()
+                            .toByteString()),
+                    Duration.ofMinutes(1).toNanos(),
+                    _ -> {});
+            await().until(() -> Files.exists(directory.resolve("archive/log-000000000001")));
+
+            source.update(createTopology(createProvider("http" + url, "bank-token", null)));
+            adapters.reload();
+
+            assertThat(adapters.getProviders()).containsOnlyKeys("http" + url);
+        } finally {
+            adapters.getProviders().values().forEach(BankProvider::close);
+            removed.close();
+        }
+        Path hold = directory.resolve("archive/log-000000000002");
+        assertThat(Files.exists(hold)
+                        && Files.readString(hold, StandardCharsets.ISO_8859_1).contains("was removed"))
+                .isEqualTo(wasRetired);
     }
 
     private static ProviderConfig createProvider(

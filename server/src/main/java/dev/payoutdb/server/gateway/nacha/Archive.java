@@ -13,6 +13,9 @@ interface Archive extends AutoCloseable {
 
     boolean hasObject(String name) throws IOException;
 
+    /** Returns whether an object's name begins with {@code prefix}, and sorts after {@code name}. */
+    boolean hasObjectAfter(String prefix, String name) throws IOException;
+
     /**
      * Stores the object atomically and durably, unless it exists.
      *

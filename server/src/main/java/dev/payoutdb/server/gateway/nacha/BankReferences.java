@@ -17,6 +17,10 @@ record BankReferences(String archiveId) {
         return getPrefix() + NachaFields.formatNumber(ordinal, ORDINAL_DIGITS);
     }
 
+    String formatFileName(long fileNumber) {
+        return "%s-%s.ach".formatted(getPrefix(), NachaFields.formatNumber(fileNumber, 8));
+    }
+
     /** Returns nothing for a text that is no reference of this archive. */
     OptionalLong parseOrdinal(String reference) {
         return reference.length() == PREFIX_LENGTH + ORDINAL_DIGITS

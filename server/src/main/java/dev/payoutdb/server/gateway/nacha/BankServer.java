@@ -2,6 +2,7 @@ package dev.payoutdb.server.gateway.nacha;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
+import dev.payoutdb.core.proto.RailFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -20,6 +21,18 @@ interface BankServer extends AutoCloseable {
         }
     }
 
+    /** The file is still staged, and the bank may have a copy too, because some servers rename by copying and deleting. */
+    final class UncertainReleaseException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UncertainReleaseException(String message) {
+            super(message);
+        }
+    }
+
+    /** Sets the server and the directory to which {@link #stageFile} uploads. */
+    RailFile.Builder setStagingLocation(RailFile.Builder file);
+
     /** Throws unless the server can take a file now. */
     void checkConnection() throws IOException;
 
@@ -27,15 +40,16 @@ interface BankServer extends AutoCloseable {
     void stageFile(String name, ByteSource content) throws IOException;
 
     /**
-     * Moves a staged file into the inbound directory, atomically. So any number of calls deliver it once.
+     * Moves a staged file into the inbound directory. Any number of calls deliver it once, unless one throws an
+     * {@link UncertainReleaseException}.
      *
-     * @return false if the staging directory has no such file
+     * @return false if its staging directory has no such file
      */
-    boolean releaseFile(String name) throws IOException;
+    boolean releaseFile(RailFile file) throws IOException;
 
-    boolean hasStagedFile(String name) throws IOException;
+    boolean hasStagedFile(RailFile file) throws IOException;
 
-    void deleteStagedFile(String name) throws IOException;
+    void deleteStagedFile(RailFile file) throws IOException;
 
     /** Follows links and subdirectories. It also returns what it cannot follow, which then cannot be read. */
     List<Report> listReports() throws IOException;

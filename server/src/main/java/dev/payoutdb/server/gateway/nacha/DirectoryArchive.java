@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** An archive in a directory, for a cluster on one machine. A hard link creates each object, because it fails if its name exists. */
 final class DirectoryArchive implements Archive {
@@ -33,6 +34,14 @@ final class DirectoryArchive implements Archive {
     @Override
     public boolean hasObject(String name) {
         return Files.exists(directory.resolve(name));
+    }
+
+    @Override
+    public boolean hasObjectAfter(String prefix, String name) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .anyMatch(other -> other.startsWith(prefix) && other.compareTo(name) > 0);
+        }
     }
 
     @Override

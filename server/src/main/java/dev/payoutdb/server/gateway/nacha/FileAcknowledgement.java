@@ -54,7 +54,7 @@ final class FileAcknowledgement {
     private final BitSet declinedOffsets;
     private final Map<Conflict, BitSet> offsetsByConflict = new LinkedHashMap<>();
 
-    /** The offsets in the order of the file, and the index in it at which each batch ends. */
+    /** The offsets in the order of the file, which lacks the withdrawn entries, and the index in it at which each batch ends. */
     private final int[] offsets;
 
     private final List<Integer> batchEndIndexes = new ArrayList<>();
@@ -114,7 +114,7 @@ final class FileAcknowledgement {
             throw new ReportException(line.lineNumber(), "%s has no batch %d".formatted(file.getName(), number));
         }
         return number == 0
-                ? offsets
+                ? Arrays.copyOf(offsets, batchEndIndexes.getLast())
                 : Arrays.copyOfRange(
                         offsets, number == 1 ? 0 : batchEndIndexes.get(number - 2), batchEndIndexes.get(number - 1));
     }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.ByteSource;
 import com.opengamma.strata.basics.ReferenceData;
 import com.opengamma.strata.basics.date.HolidayCalendarIds;
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -25,6 +24,7 @@ import java.time.ZonedDateTime;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Sorts entries into one batch for each employer and effective date. A first pass counts them, so that a second can write each record
@@ -82,8 +82,9 @@ final class FileLayout {
         return totals.entryCount;
     }
 
-    /** Writes {@code file}, whose entries were all added, into the empty {@code path}. */
-    void writeFile(RailFile file, Path path, RailLog log, WorkLease lease) throws IOException {
+    /** Writes {@code file}, whose entries except {@code omittedOrdinals} were all added, into the empty {@code path}. */
+    void writeFile(RailFile file, Set<Long> omittedOrdinals, Path path, RailLog log, WorkLease lease)
+            throws IOException {
         int blockCount = Math.ceilDiv(2 + 2 * batches.size() + totals.entryCount, FileFormat.BLOCKING_FACTOR);
         long sizeBytes = (long) blockCount * FileFormat.BLOCKING_FACTOR * getLineLength();
         try (Arena arena = Arena.ofConfined();
@@ -96,13 +97,16 @@ final class FileLayout {
                     .copyTo(Channels.newOutputStream(channel));
             MemorySegment output = channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, arena);
             writeControlRecords(file, blockCount, output);
-            log.visitEntries(file.getFirstOrdinal(), file.getEndOrdinal(), (_, acceptance) -> {
-                PayoutRequest payout = Protos.parse(PayoutRequest.parser(), acceptance.getBody());
+            log.visitPayouts(file.getFirstOrdinal(), file.getEndOrdinal(), (ordinal, payout) -> {
+                if (omittedOrdinals.contains(ordinal)) {
+                    return true;
+                }
                 Batch batch = requireNonNull(batches.get(getBatchKey(payout)));
                 writeRecord(
                         output,
                         batch.nextRecordIndex++,
-                        format.formatEntry(payout, acceptance.getReceiptId(), batch.nextSequenceNumber++));
+                        format.formatEntry(
+                                payout, log.getReferences().formatReference(ordinal), batch.nextSequenceNumber++));
                 lease.renewIfDue();
                 return true;
             });

@@ -2,11 +2,11 @@ package dev.payoutdb.server.gateway.nacha;
 
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
-import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.RailFile;
 import dev.payoutdb.core.proto.RailSegment;
 import dev.payoutdb.core.proto.RailState;
+import dev.payoutdb.core.proto.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +14,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,32 +42,47 @@ final class FileSender {
         }
     }
 
-    /** Runs before each attempt to release a file, and prevents it by throwing. */
-    interface ReleaseListener {
-        void prepareRelease() throws IOException;
+    /** What the sender needs of the bank's reports. */
+    interface Reports {
+        /** Records every report that the bank has now. */
+        void listReports() throws IOException;
+
+        /** Also imports them, and keeps the lease. */
+        void importReports() throws IOException;
     }
 
     private final Rail rail;
     private final Settings settings;
     private final Path temporaryFile;
+    private final DeliveryHolds holds;
 
-    FileSender(Rail rail, Settings settings, Path temporaryFile) {
+    /** The oldest unsent entry, and the wall-clock time at which this worker first saw it as such. */
+    private long observedOrdinal = -1;
+
+    private long observedAtMs;
+
+    FileSender(Rail rail, Settings settings, IgnoredReports dismissals, Path temporaryFile) {
         this.rail = rail;
         this.settings = settings;
         this.temporaryFile = temporaryFile;
+        holds = new DeliveryHolds(rail, dismissals);
     }
 
     /** Returns the wall-clock time from which a file should be sent, or nothing without an unsent entry. */
     OptionalLong findDueTimeMs(RailState state) {
         long firstUnsentOrdinal =
                 state.getIsOpenFileStaged() ? state.getOpenFile().getFirstOrdinal() : state.getQueuedOrdinal();
-        return firstUnsentOrdinal == state.getNextOrdinal()
-                ? OptionalLong.empty()
-                : OptionalLong.of(settings.cutOffs()
-                        .getNextMs(rail.log()
-                                .getIndex()
-                                .getSubmission(firstUnsentOrdinal)
-                                .createdAtMs()));
+        if (firstUnsentOrdinal == state.getNextOrdinal()) {
+            return OptionalLong.empty();
+        }
+        if (firstUnsentOrdinal != observedOrdinal) {
+            observedOrdinal = firstUnsentOrdinal;
+            observedAtMs = rail.environment().getWallClockMs();
+        }
+        // The clock of the gateway that queued the entry may have been ahead.
+        long queuedAtMs =
+                rail.log().getIndex().getSubmission(firstUnsentOrdinal).createdAtMs();
+        return OptionalLong.of(settings.cutOffs().getNextMs(Math.min(queuedAtMs, observedAtMs)));
     }
 
     boolean isFileDue(RailState state) {
@@ -74,29 +92,41 @@ final class FileSender {
     }
 
     /** Sends every file that is due. The caller holds the lease. */
-    void sendDueFiles(ReleaseListener listener) throws IOException {
+    void sendDueFiles(Reports reports) throws IOException {
         for (RailState state = rail.log().catchUp();
                 isFileDue(state);
                 state = rail.log().catchUp()) {
-            RailFile file = state.getIsOpenFileStaged() ? state.getOpenFile() : stageFile(state);
-            listener.prepareRelease();
+            holds.endHoldOrThrow(state);
+            RailFile file = state.getIsOpenFileStaged() ? state.getOpenFile() : stageFile(state, reports);
+            // A report that is older than a file's release must be recorded as such.
+            reports.listReports();
             releaseFile(file);
         }
     }
 
-    private RailFile stageFile(RailState state) throws IOException {
+    private RailFile stageFile(RailState state, Reports reports) throws IOException {
         ZonedDateTime createdAt =
                 Instant.ofEpochMilli(rail.environment().getWallClockMs()).atZone(settings.zone());
-        FileLayout layout = new FileLayout(settings.format(), createdAt);
-        rail.log()
-                .visitEntries(
-                        state.getQueuedOrdinal(),
-                        Math.min(state.getNextOrdinal(), state.getQueuedOrdinal() + settings.maxFileEntries()),
-                        (_, acceptance) -> {
-                            rail.lease().renewIfDue();
-                            return layout.addPayout(Protos.parse(PayoutRequest.parser(), acceptance.getBody()));
-                        });
-        RailFile file = describeFile(state, createdAt.toLocalDate(), layout.getEntryCount());
+        long firstOrdinal = state.getQueuedOrdinal();
+        ReplacementCheck replacements = new ReplacementCheck(rail);
+        FileLayout layout = createLayout(
+                createdAt,
+                firstOrdinal,
+                Math.min(state.getNextOrdinal(), firstOrdinal + settings.maxFileEntries()),
+                Set.of(),
+                replacements::addEntry);
+        long endOrdinal = firstOrdinal + layout.getEntryCount();
+        if (replacements.hasEntries()) {
+            reports.importReports();
+        }
+        // Only the holder of the lease imports, so this is still true at each append below.
+        Map<Long, Receipt> withdrawals = replacements.createWithdrawals();
+        if (!withdrawals.isEmpty()) {
+            layout = createLayout(createdAt, firstOrdinal, endOrdinal, withdrawals.keySet(), (_, _) -> {});
+        }
+        RailFile file = describeFile(state, createdAt.toLocalDate(), endOrdinal)
+                .setIsEmpty(layout.getEntryCount() == 0)
+                .build();
         rail.lease()
                 .appendSegment(
                         RailSegment.newBuilder().setStartedFile(file),
@@ -105,9 +135,43 @@ final class FileSender {
         if (state.hasOpenFile()) {
             deleteAbandonedFile(state.getOpenFile());
         }
+        if (!file.getIsEmpty()) {
+            uploadFile(file, layout, withdrawals.keySet());
+        }
+        rail.lease()
+                .appendSegment(
+                        RailSegment.newBuilder().setStagedFile(file.getNumber()).addAllReceipts(withdrawals.values()),
+                        current -> current.getOpenFile().equals(file));
+        return file;
+    }
+
+    /** Adds entries until {@code endOrdinal} or a limit of the file, and passes each to {@code onAdded}. */
+    private FileLayout createLayout(
+            ZonedDateTime createdAt,
+            long firstOrdinal,
+            long endOrdinal,
+            Set<Long> omittedOrdinals,
+            BiConsumer<Long, PayoutRequest> onAdded)
+            throws IOException {
+        FileLayout layout = new FileLayout(settings.format(), createdAt);
+        rail.log().visitPayouts(firstOrdinal, endOrdinal, (ordinal, payout) -> {
+            rail.lease().renewIfDue();
+            if (omittedOrdinals.contains(ordinal)) {
+                return true;
+            }
+            if (!layout.addPayout(payout)) {
+                return false;
+            }
+            onAdded.accept(ordinal, payout);
+            return true;
+        });
+        return layout;
+    }
+
+    private void uploadFile(RailFile file, FileLayout layout, Set<Long> omittedOrdinals) throws IOException {
         try {
             Files.write(temporaryFile, new byte[0]);
-            layout.writeFile(file, temporaryFile, rail.log(), rail.lease());
+            layout.writeFile(file, omittedOrdinals, temporaryFile, rail.log(), rail.lease());
             ByteSource content = rail.lease().renewWhileReading(MoreFiles.asByteSource(temporaryFile));
             if (!rail.archive().createObject(file.getName(), content)) {
                 throw new IOException(
@@ -117,30 +181,24 @@ final class FileSender {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        rail.lease()
-                .appendSegment(
-                        RailSegment.newBuilder().setStagedFile(file.getNumber()),
-                        current -> current.getOpenFile().equals(file));
-        return file;
     }
 
-    private RailFile describeFile(RailState state, LocalDate date, int entryCount) {
+    private RailFile.Builder describeFile(RailState state, LocalDate date, long endOrdinal) {
         long number = state.getStartedFileCount() + 1;
         RailFile previous = state.getLastStagedFile();
-        return RailFile.newBuilder()
+        return rail.bank()
+                .setStagingLocation(RailFile.newBuilder())
                 .setNumber(number)
-                .setName("%s-%s.ach"
-                        .formatted(rail.log().getReferences().getPrefix(), NachaFields.formatNumber(number, 8)))
+                .setName(rail.log().getReferences().formatFileName(number))
                 .setFirstOrdinal(state.getQueuedOrdinal())
-                .setEndOrdinal(state.getQueuedOrdinal() + entryCount)
+                .setEndOrdinal(endOrdinal)
                 .setDate(date.toString())
-                .setIndexInDate(previous.getDate().equals(date.toString()) ? previous.getIndexInDate() + 1 : 0)
-                .build();
+                .setIndexInDate(previous.getDate().equals(date.toString()) ? previous.getIndexInDate() + 1 : 0);
     }
 
     private void deleteAbandonedFile(RailFile file) {
         try {
-            rail.bank().deleteStagedFile(file.getName());
+            rail.bank().deleteStagedFile(file);
         } catch (IOException e) {
             LOG.warn(
                     "The abandoned file={} may stay in the bank's staging directory, and must not be processed: {}",
@@ -149,17 +207,42 @@ final class FileSender {
         }
     }
 
-    /** A staged file that is gone may be at the bank, so it is never uploaded again. Only its acknowledgement can tell. */
     private void releaseFile(RailFile file) throws IOException {
-        boolean wasStaged = rail.bank().releaseFile(file.getName());
+        String problem = file.getIsEmpty() ? "" : renameFile(file);
         rail.lease()
                 .appendSegment(
-                        RailSegment.newBuilder().setSentFile(file.getNumber()),
+                        RailSegment.newBuilder().setSentFile(file.getNumber()).setSentFileProblem(problem),
                         current -> current.getOpenFile().equals(file));
-        LOG.info(
-                "{} file={} with entry_count={}",
-                wasStaged ? "Sent" : "An earlier attempt has sent",
-                file.getName(),
-                file.getEndOrdinal() - file.getFirstOrdinal());
+    }
+
+    /**
+     * Returns why the bank may not have {@code file}, or an empty string. A staged file that is gone may be at the bank, so it is never
+     * uploaded again. Only its acknowledgement can tell.
+     */
+    private String renameFile(RailFile file) throws IOException {
+        boolean wasRenameBegun = rail.log().getIndex().getState().getReleasingFile() == file.getNumber();
+        rail.lease()
+                .appendSegment(
+                        RailSegment.newBuilder().setReleasingFile(file.getNumber()),
+                        current -> current.getOpenFile().equals(file) && !current.hasHold());
+        try {
+            if (rail.bank().releaseFile(file)) {
+                LOG.info(
+                        "Sent file={} with ordinal_count={}",
+                        file.getName(),
+                        file.getEndOrdinal() - file.getFirstOrdinal());
+                return "";
+            }
+        } catch (BankServer.UncertainReleaseException e) {
+            holds.holdUncertainFile(file, e);
+            throw e;
+        }
+        LOG.info("The staging directory no longer has file={}, so it counts as sent", file.getName());
+        String server = rail.bank().setStagingLocation(RailFile.newBuilder()).getServer();
+        if (!file.getServer().isEmpty() && !file.getServer().equals(server)) {
+            return "it was staged by %s, and %s does not have it, so the bank may never get it"
+                    .formatted(file.getServer(), server);
+        }
+        return wasRenameBegun ? "" : "it has left the staging directory without a rename, so the bank may never get it";
     }
 }

@@ -3,7 +3,7 @@ package dev.payoutdb.server.gateway.nacha;
 import java.util.List;
 import java.util.Optional;
 
-/** The option {@code ignored_reports}. An item is a file's name, or {@code REPORT_ID=REASON}, which dismisses one delivery. */
+/** The option {@code ignored_reports}. An item is a file's name, or {@code ID=REASON}, which dismisses one delivery or hold. */
 record IgnoredReports(List<String> items) {
     static IgnoredReports parseOptions(RailOptions options) {
         return new IgnoredReports(options.getList(RailOptions.Name.IGNORED_REPORTS));
@@ -13,10 +13,10 @@ record IgnoredReports(List<String> items) {
         return items.contains(name);
     }
 
-    Optional<String> findDismissalReason(String deliveryId) {
+    Optional<String> findDismissalReason(String id) {
         return items.stream()
                 .map(item -> item.split("\\s*=\\s*", 2))
-                .filter(parts -> parts.length == 2 && parts[0].equals(deliveryId) && !parts[1].isEmpty())
+                .filter(parts -> parts.length == 2 && parts[0].equals(id) && !parts[1].isEmpty())
                 .map(parts -> parts[1])
                 .findFirst();
     }

@@ -135,10 +135,11 @@ public final class NachaProvider implements BankProvider {
                             mayWrite)
                     .<SubmitResult>map(SubmitResult.Answered::new)
                     .orElseGet(() -> new SubmitResult.NotWritten("The deadline has passed"));
-        } catch (RailLog.UnknownOutcomeException | RuntimeException e) {
-            return new SubmitResult.Unknown(e.toString());
-        } catch (IOException e) {
-            return new SubmitResult.NotWritten(e.toString());
+        } catch (IOException | RuntimeException e) {
+            host.reportFailure(e);
+            return e instanceof RailLog.UnknownOutcomeException
+                    ? new SubmitResult.Unknown(e.toString())
+                    : new SubmitResult.NotWritten(e.toString());
         }
     }
 
@@ -169,6 +170,7 @@ public final class NachaProvider implements BankProvider {
                     .map(StoredSegment::segment)
                     .orElse(null);
             if (segment == null) {
+                host.checkEndOfLog(number - 2);
                 return new ReadResult.Page(receipts, "");
             }
             segment.getReceiptsList()
@@ -197,12 +199,23 @@ public final class NachaProvider implements BankProvider {
         });
     }
 
-    private static ReadResult tryRead(Read read) {
+    private ReadResult tryRead(Read read) {
         try {
             return read.run();
         } catch (IOException | RuntimeException e) {
+            host.reportFailure(e);
             return new ReadResult.Failed(e.toString());
         }
+    }
+
+    @Override
+    public boolean deliversInBackground() {
+        return true;
+    }
+
+    @Override
+    public void reportBankRemoved() {
+        host.reportBankRemoved();
     }
 
     @Override

@@ -18,8 +18,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,12 +43,17 @@ final class RailHost {
     private final @Nullable GatewayParts gateway;
     private final Archive archive;
     private final SegmentStore segments;
+    private final ArchiveRelocation relocation;
     private final Thread thread;
+    private final ScheduledExecutorService leaseTimer =
+            Executors.newSingleThreadScheduledExecutor(createThreadFactory("lease"));
     private volatile String unreadyReason = "The adapter is reading the archive";
 
     /** The SSH client takes an interrupt for a failed request, and clears it. */
     private volatile boolean isClosed;
 
+    private volatile boolean isBankRemoved;
+    private volatile boolean isIndexDamaged;
     private volatile @Nullable String archiveId;
     private volatile @Nullable RailWorker worker;
 
@@ -68,12 +76,26 @@ final class RailHost {
                         new SftpBankServer(config.url(), config.token(), options));
         archive = options.openArchive();
         segments = new SegmentStore(archive);
+        relocation = new ArchiveRelocation(options, archive, segments, environment);
         thread = createThreadFactory("files").newThread(this::runSteps);
         thread.start();
+        var _ = leaseTimer.scheduleWithFixedDelay(
+                this::renewLease, STEP_INTERVAL_MS, STEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     static ThreadFactory createThreadFactory(String purpose) {
         return Thread.ofPlatform().daemon().name("nacha-" + purpose + "-", 0).factory();
+    }
+
+    private void renewLease() {
+        RailWorker running = worker;
+        try {
+            if (running != null) {
+                running.renewLease();
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("Cannot renew the lease: {}", e.toString());
+        }
     }
 
     private void runSteps() {
@@ -87,6 +109,7 @@ final class RailHost {
                         LOG.warn("The archive is unusable: {}", e.toString());
                     }
                     unreadyReason = reason;
+                    reportFailure(e);
                 }
                 environment.sleep(STEP_INTERVAL_MS);
             } while (!isClosed && (gateway != null || !unreadyReason.isEmpty()));
@@ -108,8 +131,12 @@ final class RailHost {
             }
             archiveId = opening.getArchiveId();
         }
+        if (gateway != null && isIndexDamaged) {
+            deleteIndex();
+        }
         if (gateway != null && worker == null) {
-            RailLog opened = getLog();
+            RailLog opened = openLog();
+            relocation.claimLog(opened);
             worker = new RailWorker(
                     new Rail(opened, new WorkLease(opened, environment), archive, gateway.bank(), environment),
                     gateway.settings(),
@@ -125,8 +152,47 @@ final class RailHost {
         }
     }
 
-    /** Returns the log, whose index it builds at the first call. */
-    synchronized RailLog getLog() throws IOException {
+    /** Has a damaged index built again. */
+    void reportFailure(Exception failure) {
+        if (RailIndex.isDamage(failure)) {
+            isIndexDamaged = true;
+        }
+    }
+
+    private synchronized void deleteIndex() throws IOException {
+        LOG.warn("The index in directory={} is damaged, and is built again from the archive", getIndexDirectory());
+        unreadyReason = "The adapter is reading the archive, because its index was damaged";
+        worker = null;
+        log = null;
+        if (store != null) {
+            store.close();
+            store = null;
+        }
+        if (Files.exists(getIndexDirectory())) {
+            MoreFiles.deleteRecursively(getIndexDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        isIndexDamaged = false;
+    }
+
+    private synchronized Path getIndexDirectory() {
+        return (gateway == null ? requireNonNull(temporaryDirectory) : gateway.directory())
+                .resolve("nacha-" + archiveId);
+    }
+
+    /** A gateway must not answer from a copy of the archive, or from a part of it. */
+    private void checkOpen() throws IOException {
+        if (gateway != null && worker == null) {
+            throw new IOException(unreadyReason);
+        }
+    }
+
+    /** Returns the log. Outside a gateway, the first call builds its index. */
+    RailLog getLog() throws IOException {
+        checkOpen();
+        return openLog();
+    }
+
+    private synchronized RailLog openLog() throws IOException {
         String id = archiveId;
         if (id == null) {
             throw new IOException(unreadyReason);
@@ -135,16 +201,30 @@ final class RailHost {
             if (gateway == null && temporaryDirectory == null) {
                 temporaryDirectory = Files.createTempDirectory("payoutdb-nacha-");
             }
-            // An adapter that this one replaces locks the directory until it is closed.
-            store = RocksKeyValueStore.open((gateway == null ? requireNonNull(temporaryDirectory) : gateway.directory())
-                    .resolve("nacha-" + id));
+            if (store == null) {
+                // An adapter that this one replaces locks the directory until it is closed.
+                store = RocksKeyValueStore.open(getIndexDirectory());
+            }
             log = new RailLog(segments, store, new BankReferences(id), environment);
         }
         return log;
     }
 
-    SegmentStore getSegments() {
+    SegmentStore getSegments() throws IOException {
+        checkOpen();
         return segments;
+    }
+
+    /** Throws if the log goes on at another location after the segment {@code lastNumber}. */
+    void checkEndOfLog(long lastNumber) throws IOException {
+        if (gateway != null) {
+            relocation.checkLastSegment(segments.readSegment(lastNumber));
+        }
+    }
+
+    /** Makes {@link #close} hold the unsent entries. */
+    void reportBankRemoved() {
+        isBankRemoved = true;
     }
 
     Optional<String> findArchiveId() {
@@ -166,8 +246,10 @@ final class RailHost {
         return running == null ? List.of() : running.listProblems();
     }
 
-    /** Stops the worker and {@code users}, which may use the log, and then closes it. */
-    void close(List<ExecutorService> users, Duration timeout) {
+    /** Stops the worker and {@code otherUsers}, which may use the log, and then closes it. */
+    void close(List<ExecutorService> otherUsers, Duration timeout) {
+        List<ExecutorService> users =
+                Stream.concat(otherUsers.stream(), Stream.of(leaseTimer)).toList();
         isClosed = true;
         thread.interrupt();
         users.forEach(ExecutorService::shutdownNow);
@@ -180,6 +262,9 @@ final class RailHost {
             for (ExecutorService user : users) {
                 hasStopped &= user.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
             }
+            if (isBankRemoved) {
+                holdUnsentEntries();
+            }
             if (hasStopped) {
                 closeResources();
             } else {
@@ -189,6 +274,16 @@ final class RailHost {
             Thread.currentThread().interrupt();
         } catch (IOException e) {
             LOG.warn("Cannot delete the adapter's temporary index: {}", e.toString());
+        }
+    }
+
+    private void holdUnsentEntries() {
+        try {
+            DeliveryHolds.holdRemovedBank(getLog(), environment);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn(
+                    "The archive does not record the removal of its bank, so a gateway that names that bank still sends its queued payouts: {}",
+                    e.toString());
         }
     }
 

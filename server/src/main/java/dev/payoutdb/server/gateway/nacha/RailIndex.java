@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway.nacha;
 
+import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
@@ -11,6 +12,7 @@ import dev.payoutdb.core.proto.RailState;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.core.proto.UnacknowledgedFile;
 import dev.payoutdb.server.gateway.nacha.SegmentStore.StoredSegment;
+import dev.payoutdb.storage.kv.DamagedStoreException;
 import dev.payoutdb.storage.kv.KeyValueStore;
 import dev.payoutdb.storage.kv.KeyValueStore.Mutation;
 import java.io.IOException;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class RailIndex {
     private static final byte[] STATE_KEY = {'S'};
 
-    /** The hash of an idempotency key, and a segment that has a receipt of it. */
+    /** The hash of an idempotency key, and a segment that has a receipt of it. The value may be {@link #FINAL_RESULT}. */
     private static final byte KEYS = 'K';
 
     /** By the ordinal of a segment's first entry: its number and time. */
@@ -45,6 +47,10 @@ final class RailIndex {
     private static final byte PREMATURELY_REPORTED_FILES = 'P';
     private static final byte REPORTS = 'R';
     private static final byte[] EMPTY = {};
+
+    /** The segment shows that the bank no longer has the payout open. 0.7.0 did not write it. */
+    private static final byte[] FINAL_RESULT = {1};
+
     private static final int SCAN_ROW_COUNT = 10_000;
 
     /** A segment that queues the entries from {@code firstOrdinal}. */
@@ -63,6 +69,11 @@ final class RailIndex {
                 .map(row -> Protos.parse(RailReport.parser(), row.value()))
                 .sorted(Comparator.comparingLong(RailReport::getSegmentNumber))
                 .forEach(reports::applyEvent);
+    }
+
+    /** Returns whether {@code failure} shows that the store must be deleted and built again. */
+    static boolean isDamage(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(DamagedStoreException.class::isInstance);
     }
 
     ReportRegistry getReports() {
@@ -84,7 +95,13 @@ final class RailIndex {
                 state.toBuilder().setNextSegment(segment.getNumber() + 1).setLastHash(stored.hash());
         Map<byte[], byte @Nullable []> rows = new TreeMap<>(Arrays::compareUnsigned);
         for (Receipt receipt : segment.getReceiptsList()) {
-            rows.put(createKey(KEYS, hashKey(receipt.getIdempotencyKey()), segment.getNumber()), EMPTY);
+            rows.put(
+                    createKey(KEYS, hashKey(receipt.getIdempotencyKey()), segment.getNumber()),
+                    receipt.getSubmitted()
+                                    || receipt.hasChangeNotice()
+                                    || receipt.getCode().equals(RailLog.OPEN_ORIGINAL_CODE)
+                            ? EMPTY
+                            : FINAL_RESULT);
             if (receipt.getSubmitted()) {
                 next.setNextOrdinal(next.getNextOrdinal() + 1);
             } else if (receipt.getDeclined()) {
@@ -124,6 +141,9 @@ final class RailIndex {
                 next.setIsOpenFileStaged(true)
                         .setQueuedOrdinal(file.getEndOrdinal())
                         .setLastStagedFile(file);
+                if (file.getIsEmpty()) {
+                    return;
+                }
                 rows.put(createKey(STAGED_FILES, file.getNumber()), file.toByteArray());
                 // The bank may acknowledge the file before it is recorded as sent.
                 rows.put(
@@ -134,7 +154,11 @@ final class RailIndex {
                 next.clearOpenFile().clearIsOpenFileStaged();
                 byte[] key = createKey(UNACKNOWLEDGED_FILES, file.getNumber());
                 if (Arrays.equals(store.get(key), describeUnacknowledged(file, Long.MAX_VALUE))) {
-                    rows.put(key, describeUnacknowledged(file, segment.getCreatedAtMs()));
+                    rows.put(
+                            key,
+                            segment.getSentFileProblem().isEmpty()
+                                    ? describeUnacknowledged(file, segment.getCreatedAtMs())
+                                    : describeProblem(file, segment.getSentFileProblem()));
                 }
             }
             case IMPORTED_REPORT -> {
@@ -148,16 +172,18 @@ final class RailIndex {
                                 createKey(UNACKNOWLEDGED_FILES, number),
                                 problem.isEmpty()
                                         ? null
-                                        : UnacknowledgedFile.newBuilder()
-                                                .setName(findStagedFile(number)
-                                                        .orElseThrow()
-                                                        .getName())
-                                                .setProblem(problem)
-                                                .build()
-                                                .toByteArray()));
+                                        : describeProblem(findStagedFile(number).orElseThrow(), problem)));
             }
             case PREMATURELY_REPORTED_FILE ->
                 rows.put(createKey(PREMATURELY_REPORTED_FILES, segment.getPrematurelyReportedFile()), EMPTY);
+            case RELEASING_FILE -> next.setReleasingFile(segment.getReleasingFile());
+            case HOLD -> {
+                next.setHold(segment.getHold());
+                if (segment.getHold().getId().isEmpty()) {
+                    next.clearHold();
+                }
+            }
+            case MOVE -> next.addMoves(segment.getMove());
             case OPENING, EVENT_NOT_SET -> {}
         }
     }
@@ -170,10 +196,27 @@ final class RailIndex {
                 .toByteArray();
     }
 
+    private static byte[] describeProblem(RailFile file, String problem) {
+        return UnacknowledgedFile.newBuilder()
+                .setName(file.getName())
+                .setProblem(problem)
+                .build()
+                .toByteArray();
+    }
+
+    /** Returns true only if the log has a result of {@code idempotencyKey}. After false, its receipts must tell. */
+    boolean hasFinalResult(String idempotencyKey) {
+        return scanKey(idempotencyKey).stream().anyMatch(row -> Arrays.equals(row.value(), FINAL_RESULT));
+    }
+
+    private List<KeyValueStore.Row> scanKey(String idempotencyKey) {
+        long hash = hashKey(idempotencyKey);
+        return store.scan(createKey(KEYS, hash, 0), createKey(KEYS, hash, Long.MAX_VALUE), Integer.MAX_VALUE);
+    }
+
     /** Returns the segments that may have a receipt of {@code idempotencyKey}. */
     List<Long> listSegments(String idempotencyKey) {
-        long hash = hashKey(idempotencyKey);
-        return store.scan(createKey(KEYS, hash, 0), createKey(KEYS, hash, Long.MAX_VALUE), Integer.MAX_VALUE).stream()
+        return scanKey(idempotencyKey).stream()
                 .map(row -> ByteBuffer.wrap(row.key()).getLong(1 + Long.BYTES))
                 .toList();
     }

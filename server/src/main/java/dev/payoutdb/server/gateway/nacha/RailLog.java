@@ -3,6 +3,7 @@ package dev.payoutdb.server.gateway.nacha;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.NachaLimits;
+import dev.payoutdb.core.proto.ArchiveLocation;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.RailSegment;
 import dev.payoutdb.core.proto.RailState;
@@ -27,6 +28,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +40,7 @@ final class RailLog {
     private static final Logger LOG = LoggerFactory.getLogger(RailLog.class);
     private static final long SETTLEMENT_TIMEOUT_MS = 120_000;
     private static final long RETRY_DELAY_MS = 250;
-    private static final String OPEN_ORIGINAL_CODE = "original_open";
+    static final String OPEN_ORIGINAL_CODE = "original_open";
 
     /** The segment of an append may be stored, now or later. After any other exception it is not. */
     static final class UnknownOutcomeException extends IOException {
@@ -58,10 +60,23 @@ final class RailLog {
         boolean visitEntry(long ordinal, Receipt acceptance) throws IOException;
     }
 
+    interface PayoutVisitor {
+        /** Returns whether to go on. {@code payout} has its moved pay date. */
+        boolean visitPayout(long ordinal, PayoutRequest payout) throws IOException;
+    }
+
+    private interface SegmentEntryVisitor {
+        boolean visitEntry(long ordinal, Receipt acceptance, RailSegment segment) throws IOException;
+    }
+
+    record LoggedReceipt(long segmentNumber, Receipt receipt) {}
+
     private final SegmentStore segments;
     private final RailIndex index;
     private final BankReferences references;
     private final RailEnvironment environment;
+    private boolean hasCheckedEnd;
+    private @Nullable ArchiveLocation location;
 
     RailLog(SegmentStore segments, KeyValueStore store, BankReferences references, RailEnvironment environment) {
         this.segments = segments;
@@ -78,6 +93,11 @@ final class RailLog {
         return references;
     }
 
+    /** From now on, reads and appends fail while the log has moved to another location than {@code ownLocation}. */
+    synchronized void setLocation(ArchiveLocation ownLocation) {
+        location = ownLocation;
+    }
+
     /** Applies every segment that existed when the call began. */
     @CanIgnoreReturnValue
     synchronized RailState catchUp() throws IOException {
@@ -87,10 +107,15 @@ final class RailLog {
             }
             long number = index.getState().getNextSegment();
             Optional<StoredSegment> next = segments.findSegment(number);
-            if (next.isEmpty()) {
-                return checkLastSegment();
+            if (next.isPresent()) {
+                index.applySegment(next.get());
+                continue;
             }
-            index.applySegment(next.get());
+            if (!hasCheckedEnd) {
+                segments.checkNoGap(number);
+                hasCheckedEnd = true;
+            }
+            return checkLastSegment();
         }
     }
 
@@ -101,7 +126,11 @@ final class RailLog {
             throw new IOException("The archive has lost segment %d, which this gateway has read. Was it restored?"
                     .formatted(lastNumber));
         }
-        return index.getState();
+        RailState state = index.getState();
+        if (location != null && state.getMovesCount() > 0) {
+            ArchiveRelocation.checkTarget(state.getMovesList().getLast(), location);
+        }
+        return state;
     }
 
     /**
@@ -110,7 +139,7 @@ final class RailLog {
      */
     synchronized Optional<RailSegment> appendSegment(SegmentFactory factory) throws IOException {
         for (int attemptCount = 0; ; attemptCount++) {
-            RailState state = attemptCount == 0 ? checkLastSegment() : catchUp();
+            RailState state = attemptCount == 0 && hasCheckedEnd ? checkLastSegment() : catchUp();
             RailSegment segment = factory.createSegment(state)
                     .map(builder -> linkSegment(builder, state))
                     .orElse(null);
@@ -167,42 +196,42 @@ final class RailLog {
      */
     Optional<List<Receipt>> submitPayouts(List<PayoutRequest> payouts, BooleanSupplier mayWrite) throws IOException {
         List<Receipt> receipts = new ArrayList<>(payouts.size());
-        Set<String> openKeys = findOpenOriginals(payouts);
         for (PayoutRequest payout : payouts) {
-            String code = openKeys.contains(payout.getReplaces())
-                    ? OPEN_ORIGINAL_CODE
-                    : NachaLimits.findViolation(payout)
-                            .map(violation -> "invalid " + violation.field())
-                            .orElse("");
-            receipts.add(
-                    code.isEmpty()
-                            ? BankProvider.createAcceptance(payout, "")
-                            : BankProvider.createReceipt(payout, "", true).toBuilder()
-                                    .setCode(code)
-                                    .build());
+            String code = NachaLimits.findViolation(payout)
+                    .map(violation -> "invalid " + violation.field())
+                    .orElse("");
+            receipts.add(code.isEmpty() ? BankProvider.createAcceptance(payout, "") : createDecline(payout, code));
         }
         Map<String, Receipt> earlierReceipts = new LinkedHashMap<>();
         List<String> keys =
                 payouts.stream().map(PayoutRequest::getIdempotencyKey).toList();
         return appendSegment(state -> {
-                    // A gateway that a restore has not fenced may have submitted a key too. The append depends on this
-                    // state.
+                    // A gateway that a restore has not fenced may have submitted a key or an original too. The append
+                    // depends on this state.
+                    Set<String> openKeys = findOpenOriginals(payouts);
                     earlierReceipts.clear();
                     readReceipts(keys)
                             .forEach(receipt -> earlierReceipts.putIfAbsent(receipt.getIdempotencyKey(), receipt));
                     RailSegment.Builder segment = RailSegment.newBuilder();
                     long ordinal = state.getNextOrdinal();
-                    for (Receipt receipt : receipts) {
+                    for (int payoutIndex = 0; payoutIndex < payouts.size(); payoutIndex++) {
+                        PayoutRequest payout = payouts.get(payoutIndex);
+                        Receipt receipt = openKeys.contains(payout.getReplaces())
+                                ? createDecline(payout, OPEN_ORIGINAL_CODE)
+                                : receipts.get(payoutIndex);
                         if (!earlierReceipts.containsKey(receipt.getIdempotencyKey())) {
-                            segment.addReceipts(receipt.toBuilder()
-                                    .setReceiptId(
-                                            receipt.getSubmitted()
-                                                    ? references.formatReference(ordinal++)
-                                                    : "%s-%d-%d"
-                                                            .formatted(
-                                                                    references.getPrefix(),
-                                                                    state.getNextSegment(),
-                                                                    segment.getReceiptsCount())));
+                            if (receipt.getSubmitted()
+                                    && !payout.getMovedPayDate().isEmpty()) {
+                                segment.putMovedPayDates(ordinal, payout.getMovedPayDate());
+                            }
+                            String receiptId = receipt.getSubmitted()
+                                    ? references.formatReference(ordinal++)
+                                    : "%s-%d-%d"
+                                            .formatted(
+                                                    references.getPrefix(),
+                                                    state.getNextSegment(),
+                                                    segment.getReceiptsCount());
+                            segment.addReceipts(receipt.toBuilder().setReceiptId(receiptId));
                         }
                     }
                     return Optional.of(segment).filter(_ -> mayWrite.getAsBoolean());
@@ -218,6 +247,12 @@ final class RailLog {
                 });
     }
 
+    private static Receipt createDecline(PayoutRequest payout, String code) {
+        return BankProvider.createReceipt(payout, "", true).toBuilder()
+                .setCode(code)
+                .build();
+    }
+
     /**
      * Returns the keys that {@code payouts} replace although the bank may still pay them. An operator can resolve an overdue payout
      * whose file is only late, and the bank cannot know of that file yet.
@@ -225,9 +260,9 @@ final class RailLog {
     private Set<String> findOpenOriginals(List<PayoutRequest> payouts) throws IOException {
         List<String> keys = payouts.stream()
                 .map(PayoutRequest::getReplaces)
-                .filter(key -> !key.isEmpty())
+                .filter(key -> !key.isEmpty() && !index.hasFinalResult(key))
                 .toList();
-        Map<String, Receipt> lastReceipts = indexLastReceipts(keys.isEmpty() ? List.of() : lookUpReceipts(keys));
+        Map<String, Receipt> lastReceipts = indexLastReceipts(readReceipts(keys));
         Set<String> openKeys = new HashSet<>();
         for (Receipt last : lastReceipts.values()) {
             if (last.getSubmitted()
@@ -274,37 +309,58 @@ final class RailLog {
     }
 
     private List<Receipt> readReceipts(Collection<String> idempotencyKeys) throws IOException {
+        return readLoggedReceipts(idempotencyKeys).stream()
+                .map(LoggedReceipt::receipt)
+                .toList();
+    }
+
+    /** Returns the receipts of {@code idempotencyKeys} in the applied segments, in their order. */
+    List<LoggedReceipt> readLoggedReceipts(Collection<String> idempotencyKeys) throws IOException {
         Set<String> keys = Set.copyOf(idempotencyKeys);
         Set<Long> segmentNumbers = new TreeSet<>();
         keys.forEach(key -> segmentNumbers.addAll(index.listSegments(key)));
-        List<Receipt> receipts = new ArrayList<>();
+        List<LoggedReceipt> receipts = new ArrayList<>();
         for (long number : segmentNumbers) {
             segments.readSegment(number).getReceiptsList().stream()
                     .filter(receipt -> keys.contains(receipt.getIdempotencyKey()))
-                    .forEach(receipts::add);
+                    .forEach(receipt -> receipts.add(new LoggedReceipt(number, receipt)));
         }
         return receipts;
     }
 
     /** Visits the entries from {@code firstOrdinal} to before {@code endOrdinal}, which must be in the log. */
-    void visitEntries(long firstOrdinal, long endOrdinal, EntryVisitor visitor) throws IOException {
-        visitEntries(LongStream.range(firstOrdinal, endOrdinal), visitor);
+    void visitPayouts(long firstOrdinal, long endOrdinal, PayoutVisitor visitor) throws IOException {
+        visitSegmentEntries(LongStream.range(firstOrdinal, endOrdinal), (ordinal, acceptance, segment) -> {
+            PayoutRequest payout = Protos.parse(PayoutRequest.parser(), acceptance.getBody());
+            String movedDate = segment.getMovedPayDatesOrDefault(ordinal, "");
+            return visitor.visitPayout(
+                    ordinal,
+                    movedDate.isEmpty()
+                            ? payout
+                            : payout.toBuilder().setMovedPayDate(movedDate).build());
+        });
     }
 
     /** Visits the entries with the ascending {@code ordinals}, which must be in the log, and reads only their segments. */
     void visitEntries(LongStream ordinals, EntryVisitor visitor) throws IOException {
+        visitSegmentEntries(ordinals, (ordinal, acceptance, _) -> visitor.visitEntry(ordinal, acceptance));
+    }
+
+    private void visitSegmentEntries(LongStream ordinals, SegmentEntryVisitor visitor) throws IOException {
         long firstOrdinal = 0;
+        RailSegment segment = RailSegment.getDefaultInstance();
         List<Receipt> acceptances = List.of();
         for (PrimitiveIterator.OfLong iterator = ordinals.iterator(); iterator.hasNext(); ) {
             long ordinal = iterator.nextLong();
             if (ordinal >= firstOrdinal + acceptances.size()) {
                 Submission submission = index.getSubmission(ordinal);
                 firstOrdinal = submission.firstOrdinal();
-                acceptances = segments.readSegment(submission.segmentNumber()).getReceiptsList().stream()
+                segment = segments.readSegment(submission.segmentNumber());
+                acceptances = segment.getReceiptsList().stream()
                         .filter(Receipt::getSubmitted)
                         .toList();
             }
-            if (!visitor.visitEntry(ordinal, acceptances.get((int) (ordinal - firstOrdinal)))) {
+            if (!visitor.visitEntry(ordinal, acceptances.get((int) (ordinal - firstOrdinal)), segment)) {
                 return;
             }
         }

@@ -3,11 +3,14 @@ package dev.payoutdb.server.gateway.nacha;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import dev.payoutdb.core.proto.ArchiveLocation;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,6 +23,7 @@ final class RailOptions {
     /** An option, with its default. One without a default is required wherever it is read. */
     enum Name {
         ARCHIVE(null),
+        PREVIOUS_ARCHIVE(""),
         S3_ENDPOINT(""),
         S3_REGION(null),
         S3_ACCESS_KEY_ID(null),
@@ -108,11 +112,34 @@ final class RailOptions {
         return parseValue(Name.TIME_ZONE, "a zone such as America/New_York", ZoneId::of);
     }
 
-    Archive openArchive() {
-        String location = getMatchingText(
+    /** Returns the options that say where the archive is, in one spelling. */
+    ArchiveLocation getArchiveLocation() {
+        String archive = getMatchingText(
                 Name.ARCHIVE,
                 "an absolute directory or s3://BUCKET/PREFIX",
                 value -> value.startsWith("/") || value.startsWith("s3://"));
+        return archive.startsWith("/")
+                ? ArchiveLocation.newBuilder()
+                        .setArchive(Path.of(archive).normalize().toString())
+                        .build()
+                : ArchiveLocation.newBuilder()
+                        .setArchive(CharMatcher.is('/').trimTrailingFrom(archive))
+                        .setS3Endpoint(CharMatcher.is('/').trimTrailingFrom(getText(Name.S3_ENDPOINT)))
+                        .setS3Region(getText(Name.S3_REGION))
+                        .build();
+    }
+
+    /** Opens another archive with these options' credentials. */
+    Archive openArchive(ArchiveLocation location) {
+        Map<String, String> otherValues = new HashMap<>(values);
+        otherValues.put(Name.ARCHIVE.getLabel(), location.getArchive());
+        otherValues.put(Name.S3_ENDPOINT.getLabel(), location.getS3Endpoint());
+        otherValues.put(Name.S3_REGION.getLabel(), location.getS3Region());
+        return new RailOptions(otherValues).openArchive();
+    }
+
+    Archive openArchive() {
+        String location = getArchiveLocation().getArchive();
         return location.startsWith("/")
                 ? new DirectoryArchive(Path.of(location))
                 : new S3Archive(URI.create(location), this);

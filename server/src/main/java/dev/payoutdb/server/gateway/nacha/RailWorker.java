@@ -67,12 +67,17 @@ final class RailWorker {
     RailWorker(Rail rail, Settings settings, Path temporaryFile) {
         this.rail = rail;
         this.settings = settings;
-        sender = new FileSender(rail, settings.files(), temporaryFile);
+        sender = new FileSender(rail, settings.files(), settings.ignoredReports(), temporaryFile);
         collector = new ReportCollector(rail);
         importer = new ReportImporter(rail, collector, settings.ignoredReports(), settings.rejectionCodes());
     }
 
-    /** Does all work that is due. It throws only if the archive is unusable. */
+    /** Another thread calls this often. */
+    void renewLease() throws IOException {
+        rail.lease().renewWhileBlocked();
+    }
+
+    /** Does all work that is due. It throws only if the archive or its index is unusable. */
     void runStep() throws IOException {
         RailState state = rail.log().catchUp();
         dueAtMs = sender.findDueTimeMs(state).orElse(Long.MAX_VALUE);
@@ -81,6 +86,9 @@ final class RailWorker {
             try {
                 exchangeFiles(mayLead && sender.isFileDue(state));
             } catch (IOException | RuntimeException e) {
+                if (RailIndex.isDamage(e)) {
+                    throw e;
+                }
                 LOG.warn("The exchange of files with the bank failed, and will be repeated: {}", e.toString());
                 collectedAtMs = Long.MIN_VALUE;
                 failure = Objects.requireNonNullElse(e.getMessage(), e.toString());
@@ -119,8 +127,18 @@ final class RailWorker {
     private void sendFiles() throws IOException {
         rail.bank().checkConnection();
         if (rail.lease().acquire(sender::isFileDue)) {
-            // A report that is older than a file's release must be recorded as such.
-            sender.sendDueFiles(collector::listReports);
+            sender.sendDueFiles(new FileSender.Reports() {
+                @Override
+                public void listReports() throws IOException {
+                    collector.listReports();
+                }
+
+                @Override
+                public void importReports() throws IOException {
+                    boolean _ = collector.collectReports(() -> true);
+                    importer.importReports(() -> true);
+                }
+            });
         }
     }
 

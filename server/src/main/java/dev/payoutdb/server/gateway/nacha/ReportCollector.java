@@ -132,8 +132,7 @@ final class ReportCollector {
     private long findFirstUnsentFile() throws IOException {
         RailState state = rail.log().catchUp();
         boolean isOpenFileUnsent = state.hasOpenFile()
-                && (!state.getIsOpenFileStaged()
-                        || rail.bank().hasStagedFile(state.getOpenFile().getName()));
+                && (!state.getIsOpenFileStaged() || rail.bank().hasStagedFile(state.getOpenFile()));
         return state.getStartedFileCount() + (isOpenFileUnsent ? 0 : 1);
     }
 

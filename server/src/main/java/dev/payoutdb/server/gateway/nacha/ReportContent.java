@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The bytes of a report, and what they show without being well-formed. */
@@ -95,6 +96,11 @@ final class ReportContent {
                 .distinct()
                 .sorted()
                 .toArray();
+    }
+
+    /** Returns the ordinals of the bank references that it has. */
+    LongStream findOrdinals(BankReferences references) {
+        return findSubjects(references).flatMapToLong(subject -> references.parseOrdinal(subject).stream());
     }
 
     /** Returns whether this has every reference, file, addenda and status of {@code earlier} that could stop a replacement. */

@@ -10,7 +10,6 @@ import dev.payoutdb.core.proto.ReportDelivery;
 import dev.payoutdb.server.gateway.nacha.BankServer.Report;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -21,8 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the bytes of the bank's reports in the archive, and appends their events to its log. */
 record ReportStore(Rail rail) {
     private static final Logger LOG = LoggerFactory.getLogger(ReportStore.class);
-    private static final String OBJECT_PREFIX = "report-";
-    private static final int DELIVERY_ID_DIGITS = 12;
+    static final String OBJECT_PREFIX = "report-";
 
     ReportRegistry getRegistry() {
         return rail.log().getIndex().getReports();
@@ -52,7 +50,7 @@ record ReportStore(Rail rail) {
     /** Returns a new delivery for the segment that follows {@code state}. */
     ReportDelivery.Builder createDelivery(Report report, RailState state) {
         return ReportDelivery.newBuilder()
-                .setId(HexFormat.of().toHexDigits(rail.environment().drawNonce(), DELIVERY_ID_DIGITS))
+                .setId(rail.environment().drawId())
                 .setSegmentNumber(state.getNextSegment())
                 .setName(report.name())
                 .setSizeBytes(report.sizeBytes())

@@ -3,12 +3,21 @@ package dev.payoutdb.server.gateway.nacha;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -27,13 +36,22 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Archive implements Archive {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+    private static final long MIN_UPLOAD_BYTES_PER_MS = 50;
     private static final int PRECONDITION_FAILED = 412;
 
     private final S3Client client;
+    private final Duration socketTimeout;
+    private final long minUploadBytesPerMs;
     private final String bucket;
     private final String prefix;
 
     S3Archive(URI url, RailOptions options) {
+        this(url, options, SOCKET_TIMEOUT, MIN_UPLOAD_BYTES_PER_MS);
+    }
+
+    S3Archive(URI url, RailOptions options, Duration socketTimeout, long minUploadBytesPerMs) {
+        this.minUploadBytesPerMs = minUploadBytesPerMs;
+        this.socketTimeout = socketTimeout;
         checkArgument(url.getHost() != null, "options.archive must be s3://BUCKET/PREFIX, was %s", url);
         bucket = url.getHost();
         String path = CharMatcher.is('/').trimFrom(url.getPath());
@@ -48,7 +66,7 @@ final class S3Archive implements Archive {
                                         options.getText(RailOptions.Name.S3_SECRET_KEY))))
                 .httpClientBuilder(UrlConnectionHttpClient.builder()
                         .connectionTimeout(CONNECT_TIMEOUT)
-                        .socketTimeout(SOCKET_TIMEOUT))
+                        .socketTimeout(socketTimeout))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 // A retry could write a submission after its deadline.
                 .overrideConfiguration(override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
@@ -88,10 +106,54 @@ final class S3Archive implements Archive {
     }
 
     @Override
+    public boolean hasObjectAfter(String namePrefix, String name) throws IOException {
+        try {
+            return !client.listObjectsV2(request -> request.bucket(bucket)
+                            .prefix(prefix + namePrefix)
+                            .startAfter(prefix + name)
+                            .maxKeys(1))
+                    .contents()
+                    .isEmpty();
+        } catch (NoSuchKeyException _) {
+            // Some servers answer so for an empty listing.
+            return false;
+        } catch (SdkException e) {
+            throw createFailure("list", namePrefix, e);
+        }
+    }
+
+    /** The socket's timeout covers no write. The interrupt of a virtual thread closes its socket, so the upload runs in one. */
+    @Override
     public boolean createObject(String name, ByteSource content) throws IOException {
+        Duration timeout = socketTimeout.plusMillis(content.size() / minUploadBytesPerMs);
+        FutureTask<Boolean> upload = new FutureTask<>(() -> putObject(name, content));
+        Thread.ofVirtual().name("nacha-upload").start(upload);
+        try {
+            return upload.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            Throwables.throwIfInstanceOf(Objects.requireNonNullElse(e.getCause(), e), IOException.class);
+            throw createFailure("write", name, e);
+        } catch (TimeoutException e) {
+            throw createFailure("write", name, new IOException("no answer within timeout_ms=" + timeout.toMillis(), e));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The adapter is closing");
+        } finally {
+            upload.cancel(true);
+        }
+    }
+
+    @SuppressWarnings(
+            "deprecation") // A bucket with a retention period demands a checksum, and every S3 server knows MD5.
+    private boolean putObject(String name, ByteSource content) throws IOException {
+        String checksum =
+                Base64.getEncoder().encodeToString(content.hash(Hashing.md5()).asBytes());
         try (InputStream input = content.openStream()) {
             client.putObject(
-                    request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                    request -> request.bucket(bucket)
+                            .key(prefix + name)
+                            .ifNoneMatch("*")
+                            .contentMD5(checksum),
                     RequestBody.fromInputStream(input, content.size()));
             return true;
         } catch (SdkException e) {
@@ -102,7 +164,7 @@ final class S3Archive implements Archive {
         }
     }
 
-    private IOException createFailure(String action, String name, SdkException cause) {
+    private IOException createFailure(String action, String name, Exception cause) {
         return new IOException(
                 "Cannot %s s3://%s/%s%s: %s".formatted(action, bucket, prefix, name, cause.getMessage()), cause);
     }

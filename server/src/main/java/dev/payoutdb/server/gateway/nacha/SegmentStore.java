@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 
 /** Reads and writes the segments of the archive's log. An object is the SHA-256 of a {@link RailSegment}, and then that message. */
 final class SegmentStore {
+    private static final String NAME_PREFIX = "log-";
     private static final int FORMAT_VERSION = 1;
     private static final int ARCHIVE_ID_LENGTH = 14;
     private static final int HASH_BYTES = 32;
@@ -37,8 +38,8 @@ final class SegmentStore {
         this.archive = archive;
     }
 
-    private static String formatName(long number) {
-        return "log-" + NachaFields.formatNumber(number, 12);
+    static String formatName(long number) {
+        return NAME_PREFIX + NachaFields.formatNumber(number, 12);
     }
 
     /** Writes the first segment unless it exists, and checks that the archive refuses to overwrite it. */
@@ -50,6 +51,7 @@ final class SegmentStore {
                     "The archive overwrites existing objects, so two gateways could send the same entries. It must support If-None-Match.");
         }
         if (!hasSegment(0)) {
+            checkNoGap(0);
             // Only letters, or a spreadsheet would take some references for numbers.
             String archiveId = IntStream.range(0, ARCHIVE_ID_LENGTH)
                     .mapToObj(_ -> Character.toString('A' + Math.floorMod(environment.drawNonce(), 'Z' - 'A' + 1)))
@@ -74,6 +76,16 @@ final class SegmentStore {
                     .formatted(opening.getFormatVersion(), FORMAT_VERSION));
         }
         return opening;
+    }
+
+    /** Throws if the segment {@code number}, which was just found missing, is no end of the log. */
+    void checkNoGap(long number) throws IOException {
+        // A later segment may also be new, and then this one exists by now.
+        if (archive.hasObjectAfter(NAME_PREFIX, formatName(number)) && !hasSegment(number)) {
+            throw new IOException(
+                    "The archive lacks %s, and has later segments. Restore it from a replica or an earlier version of that object."
+                            .formatted(formatName(number)));
+        }
     }
 
     boolean hasSegment(long number) throws IOException {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteSource;
+import dev.payoutdb.core.proto.RailFile;
 import dev.payoutdb.server.gateway.nacha.RailOptions.Name;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,7 +24,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.sshd.client.SshClient;
 import org.apache.sshd.client.auth.password.UserAuthPasswordFactory;
@@ -58,6 +61,7 @@ final class SftpBankServer implements BankServer {
 
     private final URI url;
     private final String user;
+    private final String relativeStagingDirectory;
     private final String stagingDirectory;
     private final String inboundDirectory;
     private final String outboundDirectory;
@@ -72,6 +76,7 @@ final class SftpBankServer implements BankServer {
         checkArgument("sftp".equals(url.getScheme()), "url must be sftp://HOST[:PORT]/DIRECTORY, was %s", url);
         this.url = url;
         user = options.getText(Name.USER);
+        relativeStagingDirectory = options.getText(Name.STAGING_DIRECTORY);
         stagingDirectory = resolveDirectory(options, Name.STAGING_DIRECTORY);
         inboundDirectory = resolveDirectory(options, Name.INBOUND_DIRECTORY);
         outboundDirectory = resolveDirectory(options, Name.OUTBOUND_DIRECTORY);
@@ -91,6 +96,10 @@ final class SftpBankServer implements BankServer {
     private String resolveDirectory(RailOptions options, Name name) {
         String relativePath = options.getMatchingText(
                 name, "a relative path without . or ..", text -> text.matches("[\\w-][\\w .-]*(/[\\w-][\\w .-]*)*"));
+        return resolveDirectory(relativePath);
+    }
+
+    private String resolveDirectory(String relativePath) {
         String base = CharMatcher.is('/').trimTrailingFrom(url.getPath());
         return (url.getPath().isEmpty() ? "" : base + "/") + relativePath + "/";
     }
@@ -194,15 +203,28 @@ final class SftpBankServer implements BankServer {
     }
 
     private boolean exists(String path) throws IOException {
+        return findAttributes(path).isPresent();
+    }
+
+    private Optional<SftpClient.Attributes> findAttributes(String path) throws IOException {
         try {
-            connect().stat(path);
-            return true;
+            return Optional.of(connect().stat(path));
         } catch (SftpException e) {
             if (e.getStatus() == SftpConstants.SSH_FX_NO_SUCH_FILE) {
-                return false;
+                return Optional.empty();
             }
             throw e;
         }
+    }
+
+    @Override
+    public RailFile.Builder setStagingLocation(RailFile.Builder file) {
+        return file.setServer(user + " at " + url).setStagingDirectory(relativeStagingDirectory);
+    }
+
+    private String getStagedPath(RailFile file) {
+        return (file.getStagingDirectory().isEmpty() ? stagingDirectory : resolveDirectory(file.getStagingDirectory()))
+                + file.getName();
     }
 
     @Override
@@ -219,28 +241,74 @@ final class SftpBankServer implements BankServer {
     }
 
     @Override
-    public boolean releaseFile(String name) throws IOException {
+    public boolean releaseFile(RailFile file) throws IOException {
         checkConnection();
+        String source = getStagedPath(file);
+        String target = inboundDirectory + file.getName();
+        if (isVisibleFile(target) && exists(source)) {
+            throw new UncertainReleaseException("the staging and the inbound directory both have it");
+        }
         try {
-            getAtomicRename().posixRename(stagingDirectory + name, inboundDirectory + name);
+            getAtomicRename().posixRename(source, target);
             return true;
         } catch (SftpException e) {
-            if (exists(stagingDirectory + name)) {
-                throw e;
+            try {
+                if (!exists(source)) {
+                    return false;
+                }
+                if (!wasRefusedBeforeCopying(e, source, target)) {
+                    throw new UncertainReleaseException("the server has answered its rename with " + e);
+                }
+            } catch (UncertainReleaseException uncertain) {
+                throw uncertain;
+            } catch (IOException other) {
+                throw new UncertainReleaseException(
+                        "the server has answered its rename with %s, and then failed with %s".formatted(e, other));
             }
+            throw e;
+        }
+    }
+
+    /** A bank may hide the content of its inbound directory. */
+    private boolean isVisibleFile(String path) throws IOException {
+        try {
+            return connect().stat(path).isRegularFile();
+        } catch (SftpException _) {
+            return false;
+        }
+    }
+
+    /** The bank may collect a copy at once, so its absence proves nothing. A directory in its place does, and so does a denial that is not one of the deletion. */
+    private boolean wasRefusedBeforeCopying(SftpException refusal, String source, String target) throws IOException {
+        if (refusal.getStatus() != SftpConstants.SSH_FX_PERMISSION_DENIED) {
+            return findAttributes(target)
+                    .filter(SftpClient.Attributes::isDirectory)
+                    .isPresent();
+        }
+        if (isVisibleFile(target)) {
+            return false;
+        }
+        String probe = source + "." + UUID.randomUUID() + ".probe";
+        try {
+            connect()
+                    .write(probe, OpenMode.Write, OpenMode.Create, OpenMode.Exclusive)
+                    .close();
+            connect().remove(probe);
+            return true;
+        } catch (SftpException _) {
             return false;
         }
     }
 
     @Override
-    public boolean hasStagedFile(String name) throws IOException {
-        return exists(stagingDirectory + name);
+    public boolean hasStagedFile(RailFile file) throws IOException {
+        return exists(getStagedPath(file));
     }
 
     @Override
-    public void deleteStagedFile(String name) throws IOException {
-        if (exists(stagingDirectory + name)) {
-            connect().remove(stagingDirectory + name);
+    public void deleteStagedFile(RailFile file) throws IOException {
+        if (hasStagedFile(file)) {
+            connect().remove(getStagedPath(file));
         }
     }
 

@@ -20,12 +20,16 @@ final class WorkLease {
 
     private static final long RENEWAL_INTERVAL_MS = 2_000;
 
+    /** The timer renews the lease for this long after the holder's last progress, so that a hung worker loses it. */
+    static final long MAX_BLOCKED_MS = 120_000;
+
     private final RailLog log;
     private final RailEnvironment environment;
     private final String workerId;
     private long observedSegment = -1;
     private long observedAtMs;
-    private long renewedAtMs;
+    private volatile long renewedAtMs;
+    private volatile long progressedAtMs;
 
     WorkLease(RailLog log, RailEnvironment environment) {
         this.log = log;
@@ -50,6 +54,7 @@ final class WorkLease {
 
     /** Takes the lease if it is available and {@code hasWork}, and returns whether it has. */
     boolean acquire(Predicate<RailState> hasWork) throws IOException {
+        progressedAtMs = environment.getMonotonicMs();
         return appendIf(
                 state -> isAvailable(state) && hasWork.test(state),
                 RailSegment.newBuilder().setLeaseHolder(workerId));
@@ -62,15 +67,27 @@ final class WorkLease {
 
     /** As {@link #appendSegment(RailSegment.Builder)}, and also throws unless the state before it meets {@code precondition}. */
     void appendSegment(RailSegment.Builder segment, Predicate<RailState> precondition) throws IOException {
+        progressedAtMs = environment.getMonotonicMs();
         if (!appendIf(state -> isHeld(state) && precondition.test(state), segment.setLeaseHolder(workerId))) {
             throw new IOException("Another gateway has taken over");
         }
     }
 
-    /** A long task calls this often. */
+    /** A long task calls this often. It throws if the lease is lost. */
     void renewIfDue() throws IOException {
-        if (environment.getMonotonicMs() - renewedAtMs >= RENEWAL_INTERVAL_MS) {
+        progressedAtMs = environment.getMonotonicMs();
+        if (progressedAtMs - renewedAtMs >= RENEWAL_INTERVAL_MS) {
             appendSegment(RailSegment.newBuilder());
+        }
+    }
+
+    /** Another thread calls this often, because the worker can be blocked in one slow request. */
+    void renewWhileBlocked() throws IOException {
+        long nowMs = environment.getMonotonicMs();
+        if (isHeld(log.getIndex().getState())
+                && nowMs - renewedAtMs >= RENEWAL_INTERVAL_MS
+                && nowMs - progressedAtMs < MAX_BLOCKED_MS) {
+            appendIf(this::isHeld, RailSegment.newBuilder().setLeaseHolder(workerId));
         }
     }
 

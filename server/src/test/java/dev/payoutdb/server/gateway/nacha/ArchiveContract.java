@@ -45,6 +45,18 @@ abstract class ArchiveContract {
     }
 
     @Test
+    void findsALaterObjectWithAPrefix() throws IOException {
+        try (Archive archive = new RailOptions(getOptions()).openArchive()) {
+            for (String name : List.of("log-1", "log-5", "report-1")) {
+                archive.createObject(name, ByteSource.wrap(new byte[1]));
+            }
+
+            assertThat(archive.hasObjectAfter("log-", "log-2")).isTrue();
+            assertThat(archive.hasObjectAfter("log-", "log-5")).isFalse();
+        }
+    }
+
+    @Test
     void queuesEachKeyOfConcurrentGatewaysOnce() throws Exception {
         try (Archive archive = new RailOptions(getOptions()).openArchive();
                 ExecutorService executor = Executors.newCachedThreadPool()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
 import com.google.common.io.ByteSource;
+import dev.payoutdb.core.proto.RailFile;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +34,13 @@ final class FakeBank {
     private final Map<BankServer.Report, byte[]> reports = new LinkedHashMap<>();
     private long modificationCount;
     boolean refusesRenames;
+    boolean refusesListings;
     boolean isUnreachable;
+
+    /** The number of further renames that deliver a copy, and then fail to delete their source. */
+    int copyingRenameCount;
+
+    String server = "payroll at sftp://bank";
     boolean deletesDownloadedReports;
     boolean keepsModificationTime;
 
@@ -163,6 +170,11 @@ final class FakeBank {
             }
 
             @Override
+            public RailFile.Builder setStagingLocation(RailFile.Builder file) {
+                return file.setServer(server).setStagingDirectory("staging");
+            }
+
+            @Override
             public void stageFile(String name, ByteSource content) throws IOException {
                 byte[] bytes = content.read();
                 if (faults.runOperation(
@@ -173,10 +185,16 @@ final class FakeBank {
             }
 
             @Override
-            public boolean releaseFile(String name) throws IOException {
+            public boolean releaseFile(RailFile file) throws IOException {
+                String name = file.getName();
                 return faults.runOperation(() -> {
                     if (refusesRenames) {
                         throw new IOException("Permission denied");
+                    }
+                    if (copyingRenameCount > 0 && stagedFiles.containsKey(name)) {
+                        copyingRenameCount--;
+                        collectFile(name, stagedFiles.get(name));
+                        throw new UncertainReleaseException("the deletion has failed");
                     }
                     byte[] content = stagedFiles.remove(name);
                     if (content != null) {
@@ -187,17 +205,20 @@ final class FakeBank {
             }
 
             @Override
-            public boolean hasStagedFile(String name) throws IOException {
-                return faults.runOperation(() -> stagedFiles.containsKey(name));
+            public boolean hasStagedFile(RailFile file) throws IOException {
+                return faults.runOperation(() -> stagedFiles.containsKey(file.getName()));
             }
 
             @Override
-            public void deleteStagedFile(String name) throws IOException {
-                faults.runOperation(() -> stagedFiles.remove(name) != null);
+            public void deleteStagedFile(RailFile file) throws IOException {
+                faults.runOperation(() -> stagedFiles.remove(file.getName()) != null);
             }
 
             @Override
             public List<Report> listReports() throws IOException {
+                if (refusesListings) {
+                    throw new IOException("Permission denied");
+                }
                 return faults.runOperation(() -> List.copyOf(reports.keySet()));
             }
 

@@ -117,6 +117,138 @@ class FileSenderTest extends RailScenario {
         assertThat(listProblems()).singleElement().asString().contains("bank_file_unacknowledged", "-00000001.ach");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false,without a rename", "true,it was staged by payroll at sftp://bank"})
+    void alarmsAtOnceIfAMissingFileCannotHaveBeenRenamed(boolean changesServer, String expectedCause)
+            throws IOException {
+        start(Map.of());
+        fixture.bank.refusesRenames = true;
+        fixture.bank.refusesListings = !changesServer;
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(2_000);
+
+        fixture.bank.stagedFiles.clear();
+        fixture.bank.server += changesServer ? "/new" : "";
+        fixture.bank.refusesRenames = false;
+        fixture.bank.refusesListings = false;
+        runStepAfter(2_000);
+
+        assertThat(listProblems()).singleElement().asString().contains("bank_file_unacknowledged", expectedCause);
+    }
+
+    private void restartWithEndedHold() throws IOException {
+        fixture.setOption(
+                "ignored_reports", listProblems().getFirst().replaceFirst(".*add (\\w+)=REASON.*", "$1=Checked"));
+        gateway = fixture.startGateway(FaultPoint.NONE, gateway.rows());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsAnUncertainRenameOnlyIfAnOperatorSaysSo(boolean isPermitted) throws IOException {
+        start(Map.of());
+        fixture.bank.copyingRenameCount = 1;
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(2_000);
+        gateway = fixture.startGateway(FaultPoint.NONE, new MemoryRows());
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(60_000);
+        assertThat(fixture.bank.arrivals).hasSize(1);
+        assertThat(listProblems()).singleElement().asString().contains("bank_files_delayed", "may have a copy");
+
+        if (isPermitted) {
+            fixture.bank.arrivals.clear();
+            restartWithEndedHold();
+        } else {
+            fixture.bank.stagedFiles.clear();
+        }
+        runStepAfter(60_000);
+        runStepAfter(1_000);
+
+        assertThat(fixture.bank.arrivals).map(Arrival::getAmountMinor).containsExactly(1_001L, 1_002L);
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void sendsTheQueueOfARemovedBankOnlyIfAnOperatorSaysSo() throws IOException {
+        start(Map.of());
+        RailLog removed =
+                fixture.startGateway(FaultPoint.NONE, new MemoryRows()).log();
+        DeliveryHolds.holdRemovedBank(removed, fixture);
+        submitPayouts(fixture.createPayout("acme"));
+        runStepAfter(2_000);
+        submitPayouts(fixture.createPayout("acme"));
+
+        DeliveryHolds.holdRemovedBank(removed, fixture);
+        runStepAfter(2_000);
+
+        assertThat(fixture.bank.arrivals).hasSize(1);
+        assertThat(listProblems()).singleElement().asString().contains("removed from provider.retired");
+        restartWithEndedHold();
+        runStepAfter(2_000);
+        assertThat(fixture.bank.arrivals).hasSize(2);
+    }
+
+    @Test
+    void writesTheMovedPayDate() throws IOException {
+        start(Map.of());
+        submitPayouts(
+                fixture.createPayout("acme").setCurrency("EUR"),
+                fixture.createPayout("acme")
+                        .setSchedule(PaySchedule.newBuilder().setPayDate("2027-01-23"))
+                        .setMovedPayDate("2027-01-22"));
+
+        runStepAfter(2_000);
+
+        assertThat(fixture.bank.arrivals)
+                .map(arrival -> arrival.batchHeader().substring(69, 75))
+                .containsExactly("270122");
+    }
+
+    @Test
+    void sendsAtTheNextCutOffWhatAGatewayQueuedWhileItsClockWasAhead() throws IOException {
+        start(Map.of());
+        fixture.sleep(Duration.ofDays(1).toMillis());
+        submitPayouts(fixture.createPayout("acme"));
+        fixture.sleep(-Duration.ofDays(1).toMillis());
+
+        runStepAfter(0);
+        runStepAfter(2_000);
+
+        assertThat(fixture.bank.arrivals).hasSize(1);
+    }
+
+    @Test
+    void keepsTheLeaseDuringASlowRequestAndNotDuringAHungOne() throws IOException {
+        start(Map.of());
+        WorkLease holder = new WorkLease(gateway.log(), fixture);
+        WorkLease other = new WorkLease(gateway.log(), fixture);
+        assertThat(holder.acquire(_ -> true)).isTrue();
+
+        while (!other.isAvailable(gateway.log().catchUp()) && fixture.getMonotonicMs() < 600_000) {
+            fixture.sleep(1_000);
+            holder.renewWhileBlocked();
+        }
+
+        assertThat(fixture.getMonotonicMs())
+                .isBetween(WorkLease.MAX_BLOCKED_MS, WorkLease.MAX_BLOCKED_MS + WorkLease.TIMEOUT_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void takesNoGapForTheEndOfTheLog(int number) throws IOException {
+        start(Map.of());
+        for (int count = 0; count < 3; count++) {
+            submitPayouts(fixture.createPayout("acme"));
+        }
+        gateway = fixture.startGateway(FaultPoint.NONE, new MemoryRows());
+        String name = "log-00000000000" + number;
+        fixture.objects.remove(name);
+
+        assertThatThrownBy(() -> submitPayouts(fixture.createPayout("acme"))).hasMessageContaining("lacks " + name);
+        assertThatThrownBy(() -> gateway.log().lookUpReceipts(List.of("k3"))).hasMessageContaining("lacks " + name);
+        assertThat(fixture.objects).doesNotContainKey(name);
+    }
+
     @Test
     void ignoresTheRejectionOfAFileThatCanStillArrive() throws IOException {
         start(Map.of());

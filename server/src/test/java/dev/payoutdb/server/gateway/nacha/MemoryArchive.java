@@ -20,6 +20,12 @@ record MemoryArchive(Map<String, byte[]> objects, FaultPoint faults) implements 
     }
 
     @Override
+    public boolean hasObjectAfter(String prefix, String name) throws IOException {
+        return faults.runOperation(() ->
+                objects.keySet().stream().anyMatch(other -> other.startsWith(prefix) && other.compareTo(name) > 0));
+    }
+
+    @Override
     public boolean createObject(String name, ByteSource content) throws IOException {
         byte[] bytes = content.read();
         return faults.runOperation(() -> objects.putIfAbsent(name, bytes) == null);

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.ByteSource;
+import dev.payoutdb.core.proto.RailFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.CopyOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +32,15 @@ import org.apache.sshd.server.command.AbstractCommandSupport;
 import org.apache.sshd.server.command.Command;
 import org.apache.sshd.server.subsystem.SubsystemFactory;
 import org.apache.sshd.sftp.SftpModuleProperties;
+import org.apache.sshd.sftp.server.SftpFileSystemAccessor;
 import org.apache.sshd.sftp.server.SftpSubsystemFactory;
+import org.apache.sshd.sftp.server.SftpSubsystemProxy;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs OpenSSH's {@code sftp-server} behind an SSH server of this process, because {@code sshd} needs an account. */
 class SftpBankServerTest {
@@ -40,6 +48,8 @@ class SftpBankServerTest {
     private static final String PASSWORD = "test-password";
     private static final ByteSource CONTENT =
             ByteSource.wrap("9".repeat(300_000).getBytes(StandardCharsets.US_ASCII));
+
+    private static final RailFile FILE = RailFile.newBuilder().setName("a.ach").build();
 
     @TempDir
     Path directory;
@@ -133,11 +143,11 @@ class SftpBankServerTest {
             assertThat(directory.resolve("inbound")).isEmptyDirectory();
             bank.disconnect();
 
-            assertThat(bank.releaseFile("a.ach")).isTrue();
+            assertThat(bank.releaseFile(FILE)).isTrue();
             assertThat(directory.resolve("inbound/a.ach")).hasBinaryContent(CONTENT.read());
             Files.delete(directory.resolve("inbound/a.ach"));
 
-            assertThat(bank.releaseFile("a.ach")).isFalse();
+            assertThat(bank.releaseFile(FILE)).isFalse();
             assertThat(directory.resolve("inbound")).isEmptyDirectory();
         }
     }
@@ -148,10 +158,72 @@ class SftpBankServerTest {
             bank.stageFile("a.ach", CONTENT);
             Files.createDirectories(directory.resolve("inbound/a.ach/occupied"));
 
-            assertThatThrownBy(() -> bank.releaseFile("a.ach")).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> bank.releaseFile(FILE))
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(BankServer.UncertainReleaseException.class);
 
-            bank.deleteStagedFile("a.ach");
+            bank.deleteStagedFile(FILE);
             assertThat(directory.resolve("staging")).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void releasesAFileFromTheDirectoryThatItWasStagedIn() throws IOException {
+        Files.createDirectory(directory.resolve("uploads"));
+        try (BankServer earlier = createClient(PASSWORD, Map.of());
+                BankServer later = createClient(PASSWORD, Map.of("staging_directory", "uploads"))) {
+            RailFile file = earlier.setStagingLocation(FILE.toBuilder()).build();
+            earlier.stageFile("a.ach", CONTENT);
+
+            assertThat(later.hasStagedFile(file)).isTrue();
+            assertThat(later.releaseFile(file)).isTrue();
+
+            assertThat(directory.resolve("inbound/a.ach")).hasBinaryContent(CONTENT.read());
+        }
+    }
+
+    /** The bank has collected any copy before the client looks for it. */
+    @ParameterizedTest
+    @CsvSource({"true,true,true", "false,false,true", "true,false,false"})
+    void takesAFailedRenameForUncertainUnlessOnlyItsTargetIsDenied(
+            boolean isDenial, boolean deniesDeletions, boolean isUncertain) throws IOException {
+        server.setSubsystemFactories(List.of(new SftpSubsystemFactory.Builder()
+                .withFileSystemAccessor(new SftpFileSystemAccessor() {
+                    @Override
+                    public void renameFile(
+                            SftpSubsystemProxy subsystem, Path source, Path target, Collection<CopyOption> options)
+                            throws IOException {
+                        throw isDenial
+                                ? new AccessDeniedException(source.toString())
+                                : new IOException("Input/output error");
+                    }
+
+                    @Override
+                    public void removeFile(SftpSubsystemProxy subsystem, Path path, boolean isDirectory)
+                            throws IOException {
+                        if (deniesDeletions) {
+                            throw new AccessDeniedException(path.toString());
+                        }
+                        Files.delete(path);
+                    }
+                })
+                .build()));
+        try (BankServer bank = createClient(PASSWORD, Map.of())) {
+            bank.stageFile("a.ach", CONTENT);
+
+            assertThatThrownBy(() -> bank.releaseFile(FILE))
+                    .isInstanceOf(IOException.class)
+                    .matches(error -> error instanceof BankServer.UncertainReleaseException == isUncertain);
+        }
+    }
+
+    @Test
+    void renamesNoFileThatBothDirectoriesHave() throws IOException {
+        try (BankServer bank = createClient(PASSWORD, Map.of())) {
+            bank.stageFile("a.ach", CONTENT);
+            Files.copy(directory.resolve("staging/a.ach"), directory.resolve("inbound/a.ach"));
+
+            assertThatThrownBy(() -> bank.releaseFile(FILE)).isInstanceOf(BankServer.UncertainReleaseException.class);
         }
     }
 
