@@ -177,6 +177,24 @@ class EmployerTest extends PayFileScenario {
     }
 
     @Test
+    void rebuildsThePaymentClaimsOfPayoutsThatASlowClockHasDated() {
+        startLosingHomeRecords(1);
+        cluster.getNodes(OTHER_SHARD).forEach(node -> node.getLoop().stepWallClock(-DAY_MS));
+        Wage wage = createWages("w", 20).stream()
+                .filter(candidate -> SHARD_MAP.getPaymentShard(candidate.accountId()) == HOME_SHARD
+                        && SHARD_MAP.getAccountShard(Employers.toStoredId(FAR, candidate.accountId())) == OTHER_SHARD)
+                .findFirst()
+                .orElseThrow();
+        payAs(FAR, declareRun("january"), wage);
+        assertPaymentCount(1, wage);
+
+        recoverHomeShard();
+        cluster.runFor(OBSERVATION_MS);
+
+        assertConflicts(NEAR, declareRun("january"), wage);
+    }
+
+    @Test
     void claimsNoPaymentForADryRunOrARefusedFile() {
         startPayroll(1);
         payAs(FAR, declareRun("first"), ANN);

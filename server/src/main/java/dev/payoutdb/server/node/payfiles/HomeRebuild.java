@@ -98,7 +98,7 @@ final class HomeRebuild {
     }
 
     /** Returns since when payouts may rely on records that the epoch of {@code ledger} lacks, but at most 35 days ago. */
-    static long getLossStartMs(ShardContext context, Ledger ledger) {
+    private static long getLossStartMs(ShardContext context, Ledger ledger) {
         return Math.max(
                 getTimeBeforeMs(context, ledger) - CLOCK_MARGIN_MS, context.getWallClockMs() - ClaimIndex.RETENTION_MS);
     }

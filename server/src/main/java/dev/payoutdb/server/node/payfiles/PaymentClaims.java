@@ -114,12 +114,9 @@ final class PaymentClaims {
             scope.schedule(HomeRebuild.CHECK_INTERVAL_MS, () -> rows.queueTask(1, () -> rebuildClaims(scope)));
             return;
         }
-        long sinceMs = state.getLedgers().getAll().stream()
-                .filter(ledger ->
-                        ledger.getEpoch() > rebuiltEpoch && (ledger.isForced() || ledger.mayFollowLostRecords()))
-                .mapToLong(ledger -> HomeRebuild.getLossStartMs(homes.context, ledger))
-                .min()
-                .orElse(0);
+        // Other shards' clocks have dated the payouts, so the time of this shard's last surviving record selects too
+        // few.
+        long sinceMs = Math.min(homes.context.getWallClockMs(), homes.getTimeMs()) - ClaimIndex.RETENTION_MS;
         homes.wageImport.scanPayouts(
                 PayoutScan.newBuilder()
                         .setForPaymentClaims(true)
