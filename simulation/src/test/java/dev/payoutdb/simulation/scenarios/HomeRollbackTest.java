@@ -29,7 +29,7 @@ class HomeRollbackTest extends PayFileScenario {
         awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
 
         image.restoreDisks();
-        startAllMachines();
+        startOtherShardLate();
         assertThat(isNewestLedgerForced(OTHER_SHARD)).isTrue();
         assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
         confirmAndSignOff(OTHER_SHARD);
@@ -52,7 +52,7 @@ class HomeRollbackTest extends PayFileScenario {
         awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
         admit(declareRun("bonus"), CYD, ANN);
         image.restoreDisks();
-        startAllMachines();
+        startOtherShardLate();
         assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
         confirmAndSignOff(OTHER_SHARD);
         cluster.runFor(3_000);
@@ -81,6 +81,14 @@ class HomeRollbackTest extends PayFileScenario {
 
     private void startAllMachines() {
         cluster.getMachines().forEach(Machine::start);
+        cluster.runFor(TIMEOUT_MS);
+    }
+
+    /** The home shard gives up its wait for the other shard's check, and so starts no restore. */
+    private void startOtherShardLate() {
+        cluster.getOtherMachines(cluster.getNodes(OTHER_SHARD)).forEach(Machine::start);
+        cluster.runFor(75_000);
+        cluster.getNodes(OTHER_SHARD).forEach(Machine::start);
         cluster.runFor(TIMEOUT_MS);
     }
 

@@ -77,6 +77,7 @@ final class ReceiptLogFollower {
     private final CommitLog commitLog;
     private final ReceiptLogScans scans;
     private final ReceiptNotices notices;
+    private final PeerRollbackCheck peerRollbacks;
     private final BooleanSupplier hasHeardPeers;
     private final ShardState state;
     private final Map<String, Subscription> subscriptions = new TreeMap<>();
@@ -88,7 +89,9 @@ final class ReceiptLogFollower {
             CommitLog commitLog,
             ReceiptLogScans scans,
             ReceiptNotices notices,
+            PeerRollbackCheck peerRollbacks,
             BooleanSupplier hasHeardPeers) {
+        this.peerRollbacks = peerRollbacks;
         this.hasHeardPeers = hasHeardPeers;
         this.context = context;
         this.scope = scope;
@@ -289,9 +292,9 @@ final class ReceiptLogFollower {
                 .anyMatch(progress -> progress.getCursor().getOffset() > 0);
         if (isNewHistory && hasReceipts) {
             // A shard that has not read an old receipt yet can still give its key to an account of this shard.
-            notices.awaitAllShardsRead(appendSteps);
+            notices.awaitAllShardsRead(() -> peerRollbacks.awaitPeers(appendSteps));
         } else {
-            appendSteps.run();
+            peerRollbacks.awaitPeers(appendSteps);
         }
     }
 

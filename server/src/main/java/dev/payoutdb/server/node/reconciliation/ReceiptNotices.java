@@ -48,19 +48,17 @@ final class ReceiptNotices {
         this.verifier = verifier;
     }
 
-    /** {@code hasCoverage} is the answer to the notice's {@code coverage_provider}. */
-    void receiveNotice(String peer, Envelope request, boolean hasCoverage) {
+    /** {@code replyFactory} supplies the reply's fields that other classes know. */
+    void receiveNotice(String peer, Envelope request, Supplier<ReceiptNoticeReply.Builder> replyFactory) {
         verifier.verifyNotice(request.getReceiptNotice().getReceiptsList());
         verifier.recordMatchedReturns(request.getReceiptNotice().getMatchedReturnsList());
-        commitLog.awaitAllApplied(
-                () -> context.send(peer, Protos.createReply(request).setReceiptNoticeReply(createReply(hasCoverage))));
+        commitLog.awaitAllApplied(() -> context.send(
+                peer, Protos.createReply(request).setReceiptNoticeReply(completeReply(replyFactory.get()))));
     }
 
-    private ReceiptNoticeReply.Builder createReply(boolean hasCoverage) {
+    private ReceiptNoticeReply.Builder completeReply(ReceiptNoticeReply.Builder reply) {
         UnexplainedReceipts unexplained = context.getState().getUnexplainedReceipts();
-        ReceiptNoticeReply.Builder reply = ReceiptNoticeReply.newBuilder()
-                .setHasReachedEnd(unexplained.hasReachedEnd())
-                .setHasCoverage(hasCoverage);
+        reply.setHasReachedEnd(unexplained.hasReachedEnd());
         unexplained
                 .findLastAlarmTimeMs()
                 .ifPresent(timeMs -> reply.setFindingAgeMs(

@@ -55,6 +55,7 @@ public final class Reconciler implements StateListener {
     private final ReceiptNotices notices;
     private final UnprefixedReceipts unprefixedReceipts;
     private final RestoreDetector restoreDetector;
+    private final PeerRollbackCheck peerRollbacks;
     private final ReceiptLogFollower logFollower;
     private final Set<String> checkedSources = new TreeSet<>();
     private final Set<String> unreachableSources = new TreeSet<>();
@@ -81,7 +82,8 @@ public final class Reconciler implements StateListener {
         this.bodyRecovery = bodyRecovery;
         state = context.getState();
         ReceiptReader reader = new ReceiptReader(context, scope, commitLog, isGatewayPulling, isGatewaySending);
-        restoreDetector = new RestoreDetector(state, commitLog);
+        restoreDetector = new RestoreDetector(context, commitLog);
+        peerRollbacks = new PeerRollbackCheck(context, scope, restoreDetector);
         verifier = new ReceiptVerifier(context, commitLog, appender, restoreDetector);
         failureCheck = new FailureCheck(context, commitLog, reader, verifier);
         stores = new StoreCrossCheck(context, scope, reader, verifier, digests, isGatewayPulling);
@@ -104,6 +106,7 @@ public final class Reconciler implements StateListener {
                 commitLog,
                 scans,
                 notices,
+                peerRollbacks,
                 () -> isConfigurationCurrent.getAsBoolean() && !awaitsFollowerReports());
         lookups = new ReceiptLookups(
                 context,
@@ -147,6 +150,7 @@ public final class Reconciler implements StateListener {
         new WaivedBankSweep(state, scope, commitLog).start();
         comparison.start();
         settlements.start();
+        peerRollbacks.start();
         logFollower.start();
     }
 
@@ -175,7 +179,9 @@ public final class Reconciler implements StateListener {
     }
 
     public void receiveNotice(String peer, Envelope request) {
-        notices.receiveNotice(peer, request, logFollower.requestCoverage(request.getReceiptNotice()));
+        boolean hasCoverage = logFollower.requestCoverage(request.getReceiptNotice());
+        notices.receiveNotice(
+                peer, request, () -> peerRollbacks.describeOwnCheck().setHasCoverage(hasCoverage));
     }
 
     /** Reports the promotion, now that no batch of an older epoch can begin to be written, and runs the remaining phases. */

@@ -8,6 +8,8 @@ import dev.payoutdb.core.proto.LogPoint;
 import dev.payoutdb.core.proto.MissingRecord;
 import dev.payoutdb.core.proto.Receipt;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.Rollbacks;
+import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ShardOperation;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.ledger.Ledger;
@@ -28,13 +30,15 @@ final class RestoreDetector {
 
     private static final int WITNESS_COUNT = 3;
 
+    private final ShardContext context;
     private final ShardState state;
     private final CommitLog commitLog;
     private final Map<String, MissingRecord> missingRecords = new HashMap<>();
     private boolean detected;
 
-    RestoreDetector(ShardState state, CommitLog commitLog) {
-        this.state = state;
+    RestoreDetector(ShardContext context, CommitLog commitLog) {
+        this.context = context;
+        state = context.getState();
         this.commitLog = commitLog;
     }
 
@@ -106,6 +110,16 @@ final class RestoreDetector {
                             missing.getShard(),
                             missing.getPoint().getEpoch(),
                             missing.getPoint().getPosition()));
+        }
+    }
+
+    /** Considers the rollback that {@code shard} has detected. This shard may have lost operator actions, which leave no receipt. */
+    void observePeerRollback(int shard, long rollbackAgeMs) {
+        if (state.getLedgers()
+                .findPossibleRestore()
+                .filter(ledger -> Rollbacks.mayInclude(context, ledger, rollbackAgeMs))
+                .isPresent()) {
+            disproveAssumption("shard=" + shard + " has detected a disk rollback, and this shard has no later record.");
         }
     }
 
