@@ -43,6 +43,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 ## Lost data
 
 - [Restores, declared and undeclared](restores.md)
+- [One shard's rollback is evidence for the others](rollback-across-shards.md)
 - [Forced failover: writes in flight, invalid receipts and the claim rebuild](forced-failover.md)
 - [Waivers: no timeout stands in for a source](waivers.md)
 - [Salvage: the payouts of a process that returns](salvage.md)
