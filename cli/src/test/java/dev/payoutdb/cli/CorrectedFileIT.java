@@ -111,7 +111,8 @@ class CorrectedFileIT extends AbstractPayFileTest {
     @Test
     void refusesWageThatAnIncompleteCorrectionHasPaid() {
         cancelRun("~wrong", "wrong-1,w1,9.50", "wrong-2,w2,9.50 wrong-3,w3,9.50");
-        payRows(4, "second-2,w2,9.50 second-3,w3,215075000000.00", "--pay-run=~second", "--corrects=~wrong");
+        payRows(5, "second-2,w2,9.50 second-3,w3,215075000000.00", "--pay-run=~second", "--corrects=~wrong");
+        payRows(0, "second-2,w2,9.50", "--pay-run=~second", "--corrects=~wrong");
         assertRefusal("too_late", "~", "fixed-2,w2,9.75 fixed-3,w3,9.50", CORRECTION);
         payRows(0, "second-2,w2,9.50 second-3,w3,9.50", "--pay-run=~second", "--corrects=~wrong");
         assertWages("w1=9.50 w2=9.50 w3=9.50");
@@ -164,7 +165,7 @@ class CorrectedFileIT extends AbstractPayFileTest {
         payRows(0, "a-2,w2,9.50", "--pay-run=~a", "--wait");
         runWhilePaused(() -> {
             payRows(0, "a-1,w1,9.50", "--pay-run=~a", "--add-rows");
-            payRows(0, "b-1,w1,1.00", "--pay-run=~b");
+            payRows(0, "b-1,w1,1.00", "--pay-run=~b", "--allow-repeated-wages");
             runCommand(4, "pay-run", "cancel", "~a", "--reason=test", "--yes");
             runCommand(0, "pay-run", "cancel", "~b", "--reason=test", "--yes");
         });
@@ -317,7 +318,10 @@ class CorrectedFileIT extends AbstractPayFileTest {
     private void cancelRun(String runId, String paidRows, String stoppedRows, String... options) {
         payRows(0, paidRows, appendArguments(options, "--pay-run=" + runId, "--wait"));
         runWhilePaused(() -> {
-            payRows(0, paidRows + " " + stoppedRows, appendArguments(options, "--pay-run=" + runId, "--add-rows"));
+            payRows(
+                    0,
+                    paidRows + " " + stoppedRows,
+                    appendArguments(options, "--pay-run=" + runId, "--add-rows", "--allow-repeated-wages"));
             runCommand(4, "pay-run", "cancel", runId, "--reason=test", "--yes");
         });
     }

@@ -107,22 +107,22 @@ class IncidentIT extends AbstractCommandTest {
                 .contains("0 resolved, 3 failed");
         runCommand(0, "uncertain", "list");
         String validRows = """
-                again,w0,10.01,USD,011000015,%1$d00,Worker,7x-0
-                7x-1,w1,10.01,USD,011000015,%1$d01,Worker,
+                again,7x-w0,10.01,USD,011000015,%1$d00,Worker,7x-0
+                7x-1,7x-w1,10.01,USD,011000015,%1$d01,Worker,
                 """;
         Map<String, String> errorsByRow = Map.of(
-                "7x-2,w2,99.00,USD,011000015,%1$d02,Worker,",
+                "7x-2,7x-w2,99.00,USD,011000015,%1$d02,Worker,",
                 "key 7x-2, which belongs to a payout with another amount",
-                "orphan,w9,10.01,USD,011000015,%1$d09,Worker,absent",
+                "orphan,7x-w9,10.01,USD,011000015,%1$d09,Worker,absent",
                 "orphan cannot replace absent",
-                "large,w9,999999999.00,USD,011000015,%1$d09,Worker,",
+                "large,7x-w9,999999999.00,USD,011000015,%1$d09,Worker,",
                 "large cannot be paid: amount_minor");
         for (Map.Entry<String, String> error : errorsByRow.entrySet()) {
             assertThat(runCommand(5, "pay", writeMixedRows(validRows + error.getKey()))
                             .errorOutput())
                     .contains(error.getValue());
         }
-        assertThat(runCommand(4, "pay", writeMixedRows(validRows + "7x-2,w2,10.01,USD,011000015,%1$d02,Other Name,"))
+        assertThat(runCommand(4, "pay", writeMixedRows(validRows + "7x-2,7x-w2,10.01,USD,011000015,%1$d02,Other Name,"))
                         .output())
                 .contains("1 new, 1 replayed, 1 conflicting");
         awaitShard(shard ->
@@ -201,7 +201,7 @@ class IncidentIT extends AbstractCommandTest {
                 Text.formatJson(Map.of(
                         "payouts",
                         List.of(
-                                new PayoutRequest("gap-0", "w0", 1002, "USD", DESTINATION),
+                                new PayoutRequest("gap-0", "gap-w0", 1002, "USD", DESTINATION),
                                 new PayoutRequest("foreign", "w0", 5, "EUR", DESTINATION)))));
         JsonNode report = runCommand(4, "audit", "--json", "--settle-timeout=0").parseJson();
         assertThat(report.get("findings").findValuesAsText("kind"))
@@ -226,14 +226,14 @@ class IncidentIT extends AbstractCommandTest {
 
     private String writePayroll(String name, int rowCount) throws IOException {
         String rows = IntStream.range(0, rowCount)
-                .mapToObj(index -> "%1$s-%2$d,w%2$d,10.01,USD,011000015,%3$d0%2$d,Worker,\n"
+                .mapToObj(index -> "%1$s-%2$d,%1$s-w%2$d,10.01,USD,011000015,%3$d0%2$d,Worker,\n"
                         .formatted(name, index, getAccountPrefix(name)))
                 .collect(Collectors.joining());
         return Files.writeString(directory.resolve(name + ".csv"), HEADER + rows)
                 .toString();
     }
 
-    /** Each file pays other bank accounts, so that none repeats another's wages. */
+    /** Each file pays other accounts and destinations, so that none repeats another's wages. */
     private static int getAccountPrefix(String fileName) {
         return fileName.hashCode() & 0xFFFF;
     }

@@ -27,9 +27,10 @@ class PayFileSettingsIT extends AbstractPayFileTest {
     }
 
     @Test
-    void paysEqualWagesOfTheNextMonthWithoutAStatement() {
+    void paysEqualWagesOfTheNextMonthOnlyWithAPeriod() {
         payRows(0, "jan-1,w1,9.50", "--pay-run=~jan", ONE_ROW);
-        payRows(0, "feb-1,w1,9.50", "--pay-run=~feb", ONE_ROW);
+        assertRefusal("repeated_wage", "--period", "feb-1,w1,9.50", "--pay-run=~feb", ONE_ROW);
+        payRows(0, "feb-1,w1,9.50", "--pay-run=~feb", FEBRUARY, ONE_ROW);
         assertWages("w1=9.50 w1=9.50");
     }
 
@@ -46,6 +47,6 @@ class PayFileSettingsIT extends AbstractPayFileTest {
         payRows(0, "wrong,w1,9.50", "--pay-run=~wrong", ONE_ROW, "--wait");
         runCommand(4, "pay-run", "cancel", "~wrong", "--reason=test", "--yes");
         assertRefusal("cancelled_run", "~wrong", "fixed,w1,9.75", ONE_ROW);
-        payRows(0, "next,w1,9.50", "--close-run=~wrong", ONE_ROW);
+        payRows(0, "next,w1,9.50", "--close-run=~wrong", FEBRUARY, ONE_ROW);
     }
 }

@@ -163,7 +163,7 @@ class PayRunOutcomeIT extends AbstractCommandTest {
                 """);
         Path report = directory.resolve("report.csv");
         runWhilePaused(() -> {
-            runCommand(0, "pay", file.toString());
+            runCommand(0, "pay", file.toString(), "--period=2027-01-01..2027-01-31");
             client.openSession().cancelPayout("chain-1", "test");
             submitPayout("chain", "chain-2", "chain-1");
             runCommand(0, "pay", file.toString());
@@ -192,7 +192,13 @@ class PayRunOutcomeIT extends AbstractCommandTest {
                 directory.resolve("added.csv"),
                 "idempotency_key,amount,replaces,account_id,currency,routing_number,account_number,holder_name\n"
                         + rows.replace("\n", ",worker,USD,011000015,000123456789,Zoë Example\n"));
-        return runCommand(expectedExitCode, "pay", file.toString(), "--pay-run=added", "--add-rows")
+        return runCommand(
+                        expectedExitCode,
+                        "pay",
+                        file.toString(),
+                        "--pay-run=added",
+                        "--add-rows",
+                        "--allow-repeated-wages")
                 .errorOutput();
     }
 
@@ -249,10 +255,11 @@ class PayRunOutcomeIT extends AbstractCommandTest {
     private void submitPayout(String payRunId, String key, @Nullable String replaces) {
         client.openSession()
                 .submitPayout(new PayoutRequest(
-                        key, "worker", 100, "USD", createDestination(key), null, null, replaces, payRunId));
+                                key, "worker", 100, "USD", createDestination(key), null, null, replaces, payRunId)
+                        .withSplit(key));
     }
 
-    /** Each key pays another bank account, so that none repeats another's wage. */
+    /** Each key has a split and a bank account of its own, so that none repeats another's wage. */
     private static Destination createDestination(String key) {
         return new Destination(DESTINATION.routingNumber(), Integer.toUnsignedString(key.hashCode()), "Zoë Example");
     }
