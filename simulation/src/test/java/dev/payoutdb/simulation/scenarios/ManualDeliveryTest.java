@@ -186,8 +186,9 @@ class ManualDeliveryTest extends HoldScenario {
             runUntil(
                     "another node is the primary",
                     () -> !cluster.getPrimary(OTHER_SHARD).equals(primary));
-            cluster.runFor(1_000);
         }
+        // Until the first read of a new bank, a cancellation is only deferred.
+        cluster.runFor(ending == Ending.RECOVERY ? 0 : 3_000);
         if (payout == Payout.CANCELLED_DURING_WAIT) {
             cancelPayout(key);
         }
@@ -199,6 +200,8 @@ class ManualDeliveryTest extends HoldScenario {
         awaitSend(writeToShard(OTHER_SHARD));
         cluster.runFor(filters.isEmpty() ? 0 : LAG_BOUND_MS);
         filters.forEach(PacketFilter::remove);
+        // The last dropped read must expire, and its adaptive timeout has grown.
+        cluster.runFor(filters.isEmpty() ? 0 : TIMEOUT_MS);
 
         awaitPayout(key, stored -> stored.getState() == PayoutState.PAID || stored.getConflictOpen());
         cluster.runFor(2_000);
@@ -222,7 +225,8 @@ class ManualDeliveryTest extends HoldScenario {
         if (failsOver) {
             cluster.getPrimary(OTHER_SHARD).crash();
         }
-        cluster.runFor(4 * LAG_BOUND_MS);
+        // The return to the preferred site starts the wait once more.
+        cluster.runFor(7 * LAG_BOUND_MS);
 
         assertThat(bank.findReceipt(undeliveredKey)).isNull();
         assertThat(findWait().getMessage()).contains("by the shards [%d]".formatted(HOME_SHARD));
