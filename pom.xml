@@ -66,6 +66,11 @@
         <version>33.6.0-jre</version>
       </dependency>
       <dependency>
+        <groupId>com.anyascii</groupId>
+        <artifactId>anyascii</artifactId>
+        <version>0.3.3</version>
+      </dependency>
+      <dependency>
         <groupId>com.opengamma.strata</groupId>
         <artifactId>strata-basics</artifactId>
         <version>2.12.73</version>

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Turns a schedule into an instant, by an employer's time zone and banking calendar. Its first call reads files, so it may block. */
 public final class ReleaseTimes {
-    public static final String DEFAULT_CALENDAR = "NYFD";
+    public static final String DEFAULT_CALENDAR = BankingCalendars.FEDERAL_RESERVE;
     public static final String DEFAULT_TIME_ZONE = "UTC";
 
     /** {@code effectiveDate} is the open day that a pay date stands for, or empty */
@@ -74,7 +74,7 @@ public final class ReleaseTimes {
     }
 
     private static HolidayCalendar getCalendar(EmployerSettings settings) {
-        return HolidayCalendarId.of(getCalendarId(settings)).resolve(ReferenceData.standard());
+        return BankingCalendars.getCalendar(getCalendarId(settings));
     }
 
     private static LocalDate findOpenDay(LocalDate date, EmployerSettings settings) throws InvalidPayoutException {

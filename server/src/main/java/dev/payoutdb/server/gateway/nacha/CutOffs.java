@@ -22,7 +22,7 @@ interface CutOffs {
         ZoneId zone = options.getTimeZone();
         return options.parseValue(
                 RailOptions.Name.CUT_OFFS,
-                "times such as 10:00,14:15, or an interval such as 'every 900s' of at least 2 s",
+                "times such as 10:00,14:15, or an interval such as 'every 3600s' of at least 2 s",
                 text -> {
                     Matcher interval = Pattern.compile("every ([0-9]{1,5})s").matcher(text);
                     if (interval.matches()) {

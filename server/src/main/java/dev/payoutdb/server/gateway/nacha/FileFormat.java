@@ -128,7 +128,7 @@ final class FileFormat {
 
     String formatBatchHeader(int batchNumber, String employer, LocalDate effectiveDate) {
         Originator originator = getOriginator(employer);
-        return "5" + CREDITS_ONLY + formatName(originator.name(), 16) + formatText("", 20)
+        return "5" + CREDITS_ONLY + formatName(originator.name(), employer, 16) + formatText("", 20)
                 + formatText(originator.companyId(), ID_LENGTH) + "PPD" + formatText("PAYROLL", 10) + formatText("", 6)
                 + DATE.format(effectiveDate) + "   1" + getBankId() + formatNumber(batchNumber, 7);
     }
@@ -139,11 +139,7 @@ final class FileFormat {
         return "6" + (account.getAccountType().equals("savings") ? "32" : "22") + account.getRoutingNumber()
                 + formatText(account.getAccountNumber(), 17) + formatNumber(payout.getAmountMinor(), 10)
                 + formatText(reference, 15)
-                + formatName(
-                        account.getHolderName().isBlank()
-                                ? Employers.toLocalId(payout.getAccountId())
-                                : account.getHolderName(),
-                        22)
+                + formatName(account.getHolderName(), Employers.toLocalId(payout.getAccountId()), 22)
                 + "  0" + getBankId() + formatNumber(sequenceNumber, 7);
     }
 

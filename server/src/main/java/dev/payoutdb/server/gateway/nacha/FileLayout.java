@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteSource;
-import com.opengamma.strata.basics.ReferenceData;
-import com.opengamma.strata.basics.date.HolidayCalendarIds;
+import com.opengamma.strata.basics.date.HolidayCalendar;
+import dev.payoutdb.core.payout.BankingCalendars;
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.PaySchedules;
 import dev.payoutdb.core.proto.PayoutRequest;
@@ -45,6 +45,7 @@ final class FileLayout {
 
     private final FileFormat format;
     private final ZonedDateTime createdAt;
+    private final HolidayCalendar calendar = BankingCalendars.getCalendar(BankingCalendars.FEDERAL_RESERVE);
     private final LocalDate nextBankingDay;
     private final Map<BatchKey, Batch> batches = new LinkedHashMap<>();
     private final Totals totals = new Totals();
@@ -52,15 +53,17 @@ final class FileLayout {
     FileLayout(FileFormat format, ZonedDateTime createdAt) {
         this.format = format;
         this.createdAt = createdAt;
-        nextBankingDay =
-                HolidayCalendarIds.NYFD.resolve(ReferenceData.standard()).next(createdAt.toLocalDate());
+        nextBankingDay = calendar.next(createdAt.toLocalDate());
     }
 
+    /** A past effective date would ask for a same-day settlement, with its fee. An employer's calendar may differ from the network's. */
     private BatchKey getBatchKey(PayoutRequest payout) {
-
         return new BatchKey(
                 Employers.parseEmployer(payout.getIdempotencyKey()),
-                PaySchedules.findEffectiveDate(payout).orElse(nextBankingDay));
+                PaySchedules.findEffectiveDate(payout)
+                        .filter(date -> !date.isBefore(createdAt.toLocalDate()))
+                        .map(calendar::nextOrSame)
+                        .orElse(nextBankingDay));
     }
 
     /** Counts {@code payout} and returns true, unless a counter of the file cannot hold it. */

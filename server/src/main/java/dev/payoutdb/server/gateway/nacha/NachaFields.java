@@ -2,25 +2,18 @@ package dev.payoutdb.server.gateway.nacha;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.anyascii.AnyAscii;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
-import java.text.Normalizer;
-import java.util.Locale;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Formats the fields of NACHA's fixed-width records. */
 final class NachaFields {
     static final int RECORD_LENGTH = 94;
 
     private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
-    private static final Pattern MARKS = Pattern.compile("\\p{M}");
-
-    /** The upper-case letters and the signs of names that have no decomposition. */
-    private static final Map<Character, String> TRANSLITERATIONS = Map.of(
-            'Æ', "AE", 'Œ', "OE", 'Ø', "O", 'Ł', "L", 'Đ', "D", 'Ð', "D", 'Þ', "TH", '’', "'", '‘', "'", '–', "-");
+    private static final CharMatcher LETTERS_AND_DIGITS =
+            CharMatcher.inRange('A', 'Z').or(CharMatcher.inRange('0', '9'));
 
     private NachaFields() {}
 
@@ -41,18 +34,15 @@ final class NachaFields {
         return text.length() <= width && PRINTABLE_ASCII.matchesAllOf(text);
     }
 
-    /** Transliterates {@code name} into upper-case ASCII, with a question mark for any other character, and cuts or pads it. */
+    /** Transliterates {@code name} into upper-case ASCII, and cuts or pads it. */
     static String formatName(String name, int width) {
-        String text = name.toUpperCase(Locale.ROOT);
-        if (!PRINTABLE_ASCII.matchesAllOf(text)) {
-            text = MARKS.matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
-                    .replaceAll("")
-                    .codePoints()
-                    .mapToObj(point -> point >= ' ' && point <= '~'
-                            ? Character.toString(point)
-                            : Character.isBmpCodePoint(point) ? TRANSLITERATIONS.getOrDefault((char) point, "?") : "?")
-                    .collect(Collectors.joining());
-        }
-        return formatText(Ascii.truncate(text.strip(), width, ""), width);
+        String text = PRINTABLE_ASCII.negate().replaceFrom(AnyAscii.transliterate(name), ' ');
+        return formatText(Ascii.truncate(Ascii.toUpperCase(text.strip()), width, ""), width);
+    }
+
+    /** Formats {@code name}, or {@code fallback} if that would have no letter or digit. */
+    static String formatName(String name, String fallback, int width) {
+        String text = formatName(name, width);
+        return LETTERS_AND_DIGITS.matchesAnyOf(text) ? text : formatName(fallback, width);
     }
 }

@@ -47,7 +47,7 @@ class FileSenderTest extends RailScenario {
                         "5220BOLT                                1999999999PPDPAYROLL         270119   1021000020000004");
         assertThat(fixture.bank.arrivals.get(2).detail())
                 .isEqualTo("632011000015771001           0000001001" + reference.substring(0, 14)
-                        + "1ZOE STRAUSS-LACKA ??OF  0021000020000003");
+                        + "1ZOE STRAUSS-LACKA LI O  0021000020000003");
     }
 
     @Test
@@ -202,6 +202,43 @@ class FileSenderTest extends RailScenario {
         assertThat(fixture.bank.arrivals)
                 .map(arrival -> arrival.batchHeader().substring(69, 75))
                 .containsExactly("270122");
+    }
+
+    /** The first day is the Friday before Martin Luther King Day, and day 153 is the Thursday before a Juneteenth on a Saturday. */
+    @ParameterizedTest
+    @CsvSource({
+        "0,2027-01-15,270115",
+        "0,2027-01-14,270119",
+        "0,2027-01-18,270119",
+        "153,'',270618",
+        "153,2027-06-18,270618"
+    })
+    void writesAnOpenDayThatIsNotPast(int dayCount, String payDate, String expectedDate) throws IOException {
+        start(Map.of());
+        fixture.sleep(Duration.ofDays(dayCount).toMillis());
+        submitPayouts(fixture.createPayout("acme")
+                .setSchedule(PaySchedule.newBuilder().setPayDate(payDate)));
+
+        runStepAfter(2_000);
+
+        assertThat(fixture.bank.arrivals)
+                .map(arrival -> arrival.batchHeader().substring(69, 75))
+                .containsExactly(expectedDate);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Иван Петров,IVAN PETROV", "王 小明,WANG XIAOMING", "'\u00A0',WORKER", "---,WORKER"})
+    void writesLettersForEveryName(String name, String expectedName) throws IOException {
+        start(Map.of("originators", "acme," + name + ",1222222222"));
+        PayoutRequest.Builder payout = fixture.createPayout("acme");
+        payout.getDestinationBuilder().setHolderName(name);
+        submitPayouts(payout);
+
+        runStepAfter(2_000);
+
+        Arrival arrival = fixture.bank.arrivals.getFirst();
+        assertThat(arrival.detail().substring(54, 76).strip()).isEqualTo(expectedName);
+        assertThat(arrival.batchHeader().substring(4, 20).strip()).isEqualTo(expectedName.replace("WORKER", "ACME"));
     }
 
     @Test
