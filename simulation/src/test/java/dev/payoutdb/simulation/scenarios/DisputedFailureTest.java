@@ -214,4 +214,21 @@ class DisputedFailureTest extends Scenario {
 
         assertDisputed(readPayout(key));
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesNoEmptyLookupForTheConfirmationOfADecline(boolean isOnlyLate) {
+        start(SEED, createConfig().set(Setting.RECEIPT_LAG_BOUND_MS, 10_000).setDeclineProbability(1));
+        String key = writePayout();
+        PayoutRequest replacement = Reissues.createRequest(awaitState(key, PayoutState.DECLINED));
+
+        bank.hideReceipts(key, isOnlyLate ? 6_000 : 10 * TIMEOUT_MS);
+        String replacementKey = write(createSession(), replacement);
+        cluster.runFor(5_000);
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(bank.findReceipt(replacementKey) != null).isEqualTo(isOnlyLate);
+        assertThat(readPayout(key).getConflictOpen()).isEqualTo(!isOnlyLate);
+    }
 }

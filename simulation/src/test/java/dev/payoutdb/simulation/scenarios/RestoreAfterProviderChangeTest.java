@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.Attribution;
 import dev.payoutdb.core.proto.Condition;
 import dev.payoutdb.core.proto.ConfigurationConfirmation;
@@ -82,6 +83,31 @@ class RestoreAfterProviderChangeTest extends ForcedScenario {
         assertThat(getStoredPayout(key).getState()).isEqualTo(PayoutState.PAID);
         assertThat(getStoredPayout(key).getConflictingReceiptsList()).isEmpty();
         assertThat(bank.getReceipts()).hasSize(1);
+    }
+
+    @SeededTest
+    void confirmsTheFailureOfARebuiltPayoutAtTheBankThatHasIt(long seed) {
+        start(seed, new ClusterConfig().setDeclineProbability(1));
+        cluster.runFor(OBSERVATION_MS);
+        ShardBackup backup = ShardBackup.create(westReplica);
+        ProviderSpec secondBank = new ProviderSpec("second", List.of(), List.of("bank"));
+        setProvider(secondBank);
+        cluster.runFor(2 * OBSERVATION_MS);
+        PayoutRequest request = createRequest();
+        String key = write(createSession(), request);
+        awaitState(key, PayoutState.DECLINED);
+        restoreBackup(backup, secondBank);
+        confirmAndSignOff();
+        confirmField("provider");
+        bank.setConfirmsResults(false);
+
+        String replacementKey = write(createSession(), Reissues.createRequest(readPayout(key)));
+        cluster.runFor(TIMEOUT_MS);
+        assertThat(bank.findReceipt(replacementKey)).isNull();
+
+        bank.setConfirmsResults(true);
+        awaitState(replacementKey, PayoutState.DECLINED);
+        assertThat(readPayout(key).getConflictOpen()).isFalse();
     }
 
     private StoredPayout getStoredPayout(String key) {

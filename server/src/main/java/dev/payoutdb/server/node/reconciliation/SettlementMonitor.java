@@ -142,14 +142,16 @@ final class SettlementMonitor {
         NavigableMap<String, KeyList.Builder> keysByProvider = new TreeMap<>();
         for (String key : keys) {
             StoredPayoutOrBuilder payout = state.getPayoutView(key);
-            String provider = ReceiptLookups.getProvider(state, payout);
-            if (payout.getSettlementWait() == SettlementWait.OVERDUE
-                    || isLate(payout)
-                    || hasChangingEntries.test(provider)) {
-                keysByProvider
-                        .computeIfAbsent(provider, _ -> KeyList.newBuilder().setMergeable(true))
-                        .addIdempotencyKeys(key);
-            }
+            // A payout without a batch may have been accepted by any bank.
+            List<String> providers = payout.getBatchPosition() == 0
+                    ? state.getConfiguration().listBanksSince(Long.MAX_VALUE)
+                    : List.of(ReceiptLookups.getProvider(state, payout));
+            boolean isDue = payout.getSettlementWait() == SettlementWait.OVERDUE || isLate(payout);
+            providers.stream()
+                    .filter(provider -> isDue || hasChangingEntries.test(provider))
+                    .forEach(provider -> keysByProvider
+                            .computeIfAbsent(provider, _ -> KeyList.newBuilder().setMergeable(true))
+                            .addIdempotencyKeys(key));
         }
         return keysByProvider;
     }

@@ -89,7 +89,7 @@ final class StoredReceipts {
             boolean isCurrent = ChangeIndex.isCurrent(entry, payout);
             if (!payout.getReceiptId().isEmpty()
                     && (isCurrent || ChangeIndex.getPosition(entry) > payout.getBatchPosition())
-                    && bank.contains(ReceiptLookups.getProvider(state, payout))) {
+                    && (payout.getBatchPosition() == 0 || bank.contains(ReceiptLookups.getProvider(state, payout)))) {
                 receipts.add(new StoredReceipt(
                         entry.idempotencyKey(),
                         payout.getBatchPosition(),

@@ -12,7 +12,7 @@ import java.util.Optional;
 
 /** Builds the log's record of a receipt that its payout cannot explain. */
 public final class ReceiptConflicts {
-    /** The {@code invalid_result} of a return that the bank no longer shows. */
+    /** The {@code invalid_result} of a return or a decline that the bank no longer shows. */
     public static final String DELETED_RESULT = "deleted";
 
     private static final String DISPUTED_ID_SUFFIX = "/code";
@@ -94,6 +94,18 @@ public final class ReceiptConflicts {
                 .setExplanation(
                         "The bank no longer shows receipt_id=%s, the return of receipt_id=%s. If it has withdrawn that return, the worker has the money."
                                 .formatted(deleted.receiptId(), deleted.returnedReceiptId()))
+                .build();
+    }
+
+    /** As {@link #createDeletedReturn}, for the decline of {@code payout}. */
+    public static ConflictingReceipt createDeletedDecline(StoredPayoutOrBuilder payout) {
+        return ConflictingReceipt.newBuilder()
+                .setIdempotencyKey(payout.getEvidence().getIdempotencyKey())
+                .setReceiptId(payout.getReceiptId())
+                .setInvalidResult(DELETED_RESULT)
+                .setExplanation(
+                        "The bank no longer shows receipt_id=%s, the decline of this payout. If it has withdrawn that decline, the worker may have the money."
+                                .formatted(payout.getReceiptId()))
                 .build();
     }
 
