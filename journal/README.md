@@ -75,6 +75,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Refused requests](refused-requests.md)
 - [Rejected payouts stay pending](rejections.md)
 - [Deleted returns](deleted-returns.md)
+- [Receipts without the employer's prefix](unprefixed-receipts.md)
 - [A bank that settles later](later-settlement.md)
 - [Paying by ACH file](file-rail.md)
 - [The reports of an ACH bank](bank-reports.md)

@@ -93,7 +93,6 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The settlement timeout uses the wall clock", withExceptions = AssertionError.class)
     void reportsAnOverduePayoutInTimeWithAClockThatIsBehind() {
         assertSeedPasses(204_879, "invalid-result-ignored");
     }
