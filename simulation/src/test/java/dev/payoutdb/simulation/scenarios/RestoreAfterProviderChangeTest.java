@@ -99,6 +99,7 @@ class RestoreAfterProviderChangeTest extends ForcedScenario {
         restoreBackup(backup, secondBank);
         confirmAndSignOff();
         confirmField("provider");
+        write(createSession(), request);
         bank.setConfirmsResults(false);
 
         String replacementKey = write(createSession(), Reissues.createRequest(readPayout(key)));
