@@ -54,7 +54,8 @@ class EmployerIT extends AbstractPayFileTest {
                 .contains("There is no employer mistyped");
         payRows(0, rows, "--pay-run=~jan", "--employer=first", "--wait");
 
-        payRows(4, rows, "--pay-run=~jan", "--employer=second");
+        assertThat(payRows(5, rows, "--pay-run=~jan", "--employer=second").errorOutput())
+                .contains("was sent under another employer");
         payRows(4, rows, "--pay-run=~jan");
         payRows(0, rows, "--pay-run=~jan", "--employer=first");
 
