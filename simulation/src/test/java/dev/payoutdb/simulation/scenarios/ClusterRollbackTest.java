@@ -36,6 +36,20 @@ class ClusterRollbackTest extends HoldScenario {
     }
 
     @SeededTest
+    void voidsTheReleaseTimeIfTheDetectingShardStartsAfterTheTimeout(long seed) {
+        rollBackCancellation(seed);
+        startMachines(listMachinesWithoutOtherShard(), 75_000);
+        startMachines(cluster.getNodes(OTHER_SHARD), 20_000);
+
+        confirmAndSignOff(OTHER_SHARD);
+        cluster.runFor(10_000);
+
+        assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
+        assertPaymentCount(0, ANN);
+        cancelRun("wrong");
+    }
+
+    @SeededTest
     void needsNoOperatorForAPowerCutAfterTheRestore(long seed) {
         rollBackCancellation(seed);
         startMachines(cluster.getMachines(), 20_000);

@@ -2,20 +2,20 @@ package dev.payoutdb.server.node.payfiles;
 
 import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.payout.EpochStarts;
-import dev.payoutdb.core.proto.LogChunk;
 import dev.payoutdb.core.proto.WageQuery;
 import dev.payoutdb.core.proto.WageQuery.PayoutScan;
 import dev.payoutdb.core.proto.WageQuery.RunScan;
 import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.core.topology.Setting;
+import dev.payoutdb.server.node.shard.Rollbacks;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.ledger.Ledger;
 import dev.payoutdb.server.protocol.Scope;
-import dev.payoutdb.storage.log.ShardLog;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Rebuilds the claims and cancellations from all shards, after the home shard has lost records or was upgraded from a release
@@ -85,7 +85,7 @@ final class HomeRebuild {
                 .setSinceMs(getLossStartMs(context, ledger))
                 .setWithoutRunSinceMs(Long.MAX_VALUE)
                 .build();
-        homes.wageImport.findLostFile(newestPayouts, isFound -> {
+        Consumer<Boolean> onChecked = isFound -> {
             homes.updateShardRow(shard -> {
                 if (isFound) {
                     shard.setLostFileEpoch(epoch);
@@ -94,25 +94,31 @@ final class HomeRebuild {
                 }
             });
             homes.rows.awaitCommit(() -> homes.rows.queueTask(1, this::start));
-        });
+        };
+        findRollback(
+                ledger,
+                isRolledBack -> homes.wageImport.findLostFile(
+                        newestPayouts, isFound -> onChecked.accept(isRolledBack || isFound)));
+    }
+
+    /** A shard that started too late to make this one restore can still show that a held run's cancellation may be lost. */
+    private void findRollback(Ledger ledger, Consumer<Boolean> onComplete) {
+        boolean[] isFound = {false};
+        homes.wageImport.visitShards(
+                (shard, onAnswered) -> homes.shards.sendQuery(shard, WageQuery.newBuilder(), reply -> {
+                    isFound[0] |= shard != context.shard()
+                            && reply.hasRollbackAgeMs()
+                            && Rollbacks.mayInclude(context, ledger, reply.getRollbackAgeMs());
+                    homes.rows.queueTask(1, onAnswered);
+                }),
+                () -> onComplete.accept(isFound[0]));
     }
 
     /** Returns since when payouts may rely on records that the epoch of {@code ledger} lacks, but at most 35 days ago. */
     private static long getLossStartMs(ShardContext context, Ledger ledger) {
         return Math.max(
-                getTimeBeforeMs(context, ledger) - CLOCK_MARGIN_MS, context.getWallClockMs() - ClaimIndex.RETENTION_MS);
-    }
-
-    /** Returns a time at or before that of the last record which the epoch of {@code ledger} took over from its predecessor. */
-    private static long getTimeBeforeMs(ShardContext context, Ledger ledger) {
-        ShardLog log = context.getLog();
-        if (ledger.getEndPosition() <= log.getBase().getPosition()) {
-            return 0;
-        }
-        return log.read(ledger.getEndPosition() - 1, ledger.getEndPosition(), 1).stream()
-                .mapToLong(LogChunk::getTimestampMs)
-                .findFirst()
-                .orElse(0);
+                Rollbacks.getTimeBeforeMs(context, ledger) - CLOCK_MARGIN_MS,
+                context.getWallClockMs() - ClaimIndex.RETENTION_MS);
     }
 
     private void scanShards(long requiredEpoch) {

@@ -25,6 +25,7 @@ import dev.payoutdb.core.proto.WageQuery.Lookup.Subject;
 import dev.payoutdb.core.proto.WageReply;
 import dev.payoutdb.core.proto.WageReply.Wage;
 import dev.payoutdb.server.node.commit.CommitLog;
+import dev.payoutdb.server.node.shard.Rollbacks;
 import dev.payoutdb.server.node.shard.ShardContext;
 import dev.payoutdb.server.node.state.DetachedReplacements;
 import dev.payoutdb.server.node.state.ReadAhead;
@@ -100,6 +101,9 @@ public final class WageServer {
 
     private WageReply.Builder answerQuery(WageQuery query, List<IndexEntry> entries) {
         WageReply.Builder reply = WageReply.newBuilder();
+        if (query.getLookupsCount() == 0) {
+            Rollbacks.findAgeMs(context).ifPresent(reply::setRollbackAgeMs);
+        }
         query.getLookupsList().forEach(lookup -> reply.addResults(lookUp(lookup)));
         for (String payRunId : query.getCountPayRunIdsList()) {
             StoredPayRun run = state.getPayRuns().findPayRun(payRunId);
