@@ -126,7 +126,11 @@ final class CredentialCommand {
         PrintWriter output = spec.commandLine().getOut();
         for (CredentialFile file : target.findFiles()) {
             output.println(file.getPath());
+            List<String> revokedHashes = file.readRevokedTokenHashes();
             for (Credential credential : file.read()) {
+                if (revokedHashes.contains(credential.tokenSha256())) {
+                    continue;
+                }
                 output.printf(
                         "  %-24s %-9s %s%s%n",
                         credential.name(),

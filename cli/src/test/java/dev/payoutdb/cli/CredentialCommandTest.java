@@ -2,6 +2,8 @@ package dev.payoutdb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import dev.payoutdb.server.security.Credential;
 import dev.payoutdb.server.security.CredentialFile;
@@ -52,6 +54,20 @@ class CredentialCommandTest {
         assertThat(runCommand("revoke", "initial").expectExit(1).errorOutput()).contains("router-east");
 
         assertThat(westFile.read()).isEmpty();
+    }
+
+    @Test
+    void listsNoCredentialThatAnotherRouterHasRevoked() throws IOException {
+        CredentialFile file = createRouterFile("router-east");
+        file.add("alice", Role.AUDITOR);
+        JsonMapper mapper = new JsonMapper();
+        ObjectNode content = (ObjectNode) mapper.readTree(file.getPath().toFile());
+        content.putArray("revoked_token_sha256").add(file.read().getLast().tokenSha256());
+        Files.writeString(file.getPath(), content.toString());
+
+        assertThat(runCommand("list").expectExit(0).output())
+                .contains("initial")
+                .doesNotContain("alice");
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.payoutdb.core.runtime.Network;
 import dev.payoutdb.core.topology.ProcessKind;
 import dev.payoutdb.core.topology.ProcessSpec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,10 @@ public final class RecordReplica implements Network.Receiver {
     private long fullDigest;
     private long tokenDigest;
     private boolean current;
+    private final long createdAtMs;
+
+    /** When this copy last included that of a coordinator, by its name. */
+    private final Map<String, Long> mergedAtMs = new TreeMap<>();
 
     /** The coordinators that have stored all that this copy has. */
     private final Set<String> copyHolders = new HashSet<>();
@@ -61,6 +66,7 @@ public final class RecordReplica implements Network.Receiver {
         this.isCoordinator = isCoordinator;
         this.onChanged = onChanged;
         records = stored;
+        createdAtMs = environment.loop().monotonicMillis();
         confirmations = new SiteConfirmations(environment);
         sitesAge = new ValueAge<>(environment.loop());
         updateDigests();
@@ -150,7 +156,9 @@ public final class RecordReplica implements Network.Receiver {
             sendExchange(peer, true, includesSites, differs);
             return;
         }
-        current |= (isCoordinator || exchange.getCurrent()) && (!differs || exchange.hasRecords());
+        if (!differs || exchange.hasRecords()) {
+            recordMerge(peer, exchange);
+        }
         if (differs) {
             sendExchange(peer, false, includesSites, true);
             return;
@@ -161,6 +169,15 @@ public final class RecordReplica implements Network.Receiver {
                 .toList();
         copyWaiters.removeAll(satisfiedWaiters);
         satisfiedWaiters.forEach(waiter -> waiter.callback().run());
+    }
+
+    /** A coordinator that is cut off lacks the later revocations. It vouches for another only with a copy from after this process's start. */
+    private void recordMerge(String peer, RecordExchange exchange) {
+        long nowMs = environment.loop().monotonicMillis();
+        mergedAtMs.put(peer, nowMs);
+        current |= isCoordinator
+                || mergedAtMs.size() >= 2
+                || (exchange.hasPeerCopyAgeMs() && exchange.getPeerCopyAgeMs() < nowMs - createdAtMs);
     }
 
     private List<String> listPeers() {
@@ -181,6 +198,9 @@ public final class RecordReplica implements Network.Receiver {
                 .setDigest(includesSites ? fullDigest : tokenDigest)
                 .setSitesAgeMs(includesSites ? getSitesAgeMs() : 0)
                 .setCurrent(current);
+        if (isCoordinator && !mergedAtMs.isEmpty()) {
+            exchange.setPeerCopyAgeMs(environment.loop().monotonicMillis() - Collections.max(mergedAtMs.values()));
+        }
         if (includesSites) {
             records.getSitesList().stream()
                     .map(DeclareSite::getSite)

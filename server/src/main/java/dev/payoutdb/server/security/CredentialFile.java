@@ -118,6 +118,11 @@ public final class CredentialFile {
         return readContent().credentials();
     }
 
+    /** Returns the hashes of the revoked tokens. Another router's revocation leaves the credential itself in the file. */
+    public List<String> readRevokedTokenHashes() throws IOException {
+        return readContent().revokedTokenHashes();
+    }
+
     Content readContent() throws IOException {
         SecretFiles.checkPermissions(path);
         try {
