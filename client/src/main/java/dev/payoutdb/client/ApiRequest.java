@@ -3,6 +3,7 @@ package dev.payoutdb.client;
 import dev.payoutdb.client.model.TimeRange;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,20 +11,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the path and the query, percent-encoded
  * @param body the JSON model of a POST, or null for a GET
+ * @param actionId lets the cluster recognize a delayed attempt of an operator action that names no version
  */
 record ApiRequest(
         Kind kind,
         String target,
         @Nullable Object body,
         ReplyCheck replyCheck,
-        @Nullable String employer) {
+        @Nullable String employer,
+        @Nullable String actionId) {
     /** Decides whether a decoded 2xx reply answers the request. See {@link ReplyReader} for {@code isAuthentic}. */
     interface ReplyCheck {
         boolean accepts(Object reply, boolean isAuthentic);
     }
 
     ApiRequest(Kind kind, String target, @Nullable Object body, ReplyCheck replyCheck) {
-        this(kind, target, body, replyCheck, null);
+        this(kind, target, body, replyCheck, null, null);
     }
 
     ApiRequest(Kind kind, String target, @Nullable Object body) {
@@ -31,7 +34,12 @@ record ApiRequest(
     }
 
     ApiRequest withEmployer(@Nullable String newEmployer) {
-        return new ApiRequest(kind, target, body, replyCheck, newEmployer);
+        return new ApiRequest(kind, target, body, replyCheck, newEmployer, actionId);
+    }
+
+    ApiRequest withNewActionId() {
+        return new ApiRequest(
+                kind, target, body, replyCheck, employer, UUID.randomUUID().toString());
     }
 
     enum Kind {

@@ -316,10 +316,11 @@ public final class OperatorClient {
 
     /** Stops the shard's sending. It wins against a concurrent resume, because paused is the safe state. */
     public OutboxState pauseOutbox(int shard, String reason) {
+        ApiRequest request = createAction("/v1/shards/" + shard + "/outbox/pause", Map.of("reason", reason));
         boolean mayBeCommitted = false;
         for (int attempt = 1; ; attempt++) {
             try {
-                return postAction("/v1/shards/" + shard + "/outbox/pause", reason, OutboxState.class);
+                return executor.execute(request, new SessionTokens(), OutboxState.class);
             } catch (PayoutdbException error) {
                 if (attempt == MAX_PAUSE_ATTEMPT_COUNT || !(error instanceof PayoutdbException.PreconditionException)) {
                     throw mayBeCommitted ? error.withEarlierUnknownAttempt() : error;
@@ -563,8 +564,11 @@ public final class OperatorClient {
     }
 
     private <T> T postBody(String path, Map<String, Object> body, Class<T> type) {
-        return executor.execute(
-                new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path, body), new SessionTokens(), type);
+        return executor.execute(createAction(path, body), new SessionTokens(), type);
+    }
+
+    private static ApiRequest createAction(String path, Map<String, Object> body) {
+        return new ApiRequest(ApiRequest.Kind.IDEMPOTENT_WRITE, path, body).withNewActionId();
     }
 
     /** Reports a failure of {@code read} as one of a write that was not sent. */

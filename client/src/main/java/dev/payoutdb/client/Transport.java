@@ -234,6 +234,9 @@ final class Transport implements AutoCloseable {
             builder.header("Payoutdb-Employer", request.employer())
                     .header("Accept", "*/*;employer=" + request.employer());
         }
+        if (request.actionId() != null) {
+            builder.header("Payoutdb-Action-Id", request.actionId());
+        }
         if (!tokens.isEmpty()) {
             builder.header("Session-Token", String.join(",", tokens));
         }

@@ -42,6 +42,7 @@ class PayoutdbClientTest {
     }
 
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final List<String> actionIds = new CopyOnWriteArrayList<>();
     private final List<String> bodies = new CopyOnWriteArrayList<>();
     private final List<String> tokens = new CopyOnWriteArrayList<>();
     private final List<String> targets = new CopyOnWriteArrayList<>();
@@ -56,6 +57,7 @@ class PayoutdbClientTest {
             try (exchange) {
                 bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
                 tokens.add(requireNonNullElse(exchange.getRequestHeaders().getFirst("Session-Token"), ""));
+                actionIds.add(requireNonNullElse(exchange.getRequestHeaders().getFirst("Payoutdb-Action-Id"), ""));
                 targets.add(exchange.getRequestURI().toString());
                 Reply reply = requireNonNullElse(replies.poll(), REFUSED);
                 if (reply.isFromRouter()) {
@@ -116,6 +118,23 @@ class PayoutdbClientTest {
             assertThat(client.createOperatorClient().pauseOutbox(0, "Stop").outboxPaused())
                     .isTrue();
         }
+    }
+
+    @Test
+    void sendsOneActionIdWithAllAttemptsOfAPause() {
+        Reply paused = new Reply(200, "{\"shard\": 0, \"outbox_paused\": true}", "t");
+        replies.addAll(List.of(
+                CONNECTION_CLOSED,
+                new Reply(409, formatProblem(409, "version_conflict", "not_committed"), "t"),
+                paused,
+                paused));
+        try (PayoutdbClient client = new PayoutdbClient(options)) {
+            client.createOperatorClient().pauseOutbox(0, "Stop");
+            client.createOperatorClient().pauseOutbox(0, "Stop");
+        }
+
+        assertThat(actionIds).hasSize(4).doesNotContain("");
+        assertThat(actionIds.subList(0, 3)).containsOnly(actionIds.getFirst()).doesNotContain(actionIds.getLast());
     }
 
     @Test

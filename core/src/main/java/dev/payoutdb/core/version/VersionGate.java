@@ -6,7 +6,16 @@ package dev.payoutdb.core.version;
  */
 public enum VersionGate {
     /** Every primary indexes its claims by account, so those of the previous release need to be added only once more. */
-    ACCOUNT_INDEX(7);
+    ACCOUNT_INDEX(7),
+
+    /** The release of a held payout gives it a version, and an entry in the change feed. */
+    VERSIONED_RELEASE(7),
+
+    /** The log has each change of an employer as an operator action. */
+    EMPLOYER_ACTIONS(7),
+
+    /** A shard stores the IDs of its recent actions, and ignores their duplicates. */
+    ACTION_IDS(7);
 
     private final int version;
 

@@ -367,11 +367,26 @@ final class Primary implements NodeRole, WitnessRetention {
                             (code, message) -> AdminResults.reply(context, router, envelope, code, message));
                 }
             }
-            case PAY_FILE ->
-                payFiles.handleRequest(request.getPayFile(), adminRequests.openRequest(router, envelope)::sendReply);
+            case PAY_FILE -> receiveHomeRequest(request, adminRequests.openRequest(router, envelope));
             default -> receiveShardRequest(router, envelope);
         }
         return true;
+    }
+
+    /** A token that the applied state satisfies needs no proof of the epoch, so an admission waits for no witness. */
+    private void receiveHomeRequest(AdminRequest request, OpenAdminRequests.Request open) {
+        Runnable perform = () -> payFiles.handleRequest(
+                request.getPayFile(), reply -> open.sendReply(reply.setApplied(state.getApplied())));
+        if (AdminResults.findTokenRefusal(state, request).isEmpty()) {
+            perform.run();
+        } else if (commitLog.isOverloaded()) {
+            open.sendReply(AdminReply.newBuilder()
+                    .setResult(AdminResults.create(Code.NOT_PRIMARY, "The primary is overloaded.")));
+        } else {
+            commitLog.confirmEpoch(() -> AdminResults.findTokenRefusal(state, request)
+                    .ifPresentOrElse(
+                            refusal -> open.sendReply(AdminReply.newBuilder().setResult(refusal)), perform));
+        }
     }
 
     private void receiveShardRequest(String router, Envelope envelope) {

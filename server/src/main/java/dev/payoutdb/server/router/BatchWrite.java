@@ -277,6 +277,13 @@ final class BatchWrite {
                 new Epoch(payout.getVersionEpoch(), result.getVersionEpochId()),
                 payout.getVersion(),
                 result.getOriginFingerprint());
+        if (result.hasShownAt()) {
+            replyToken = replyToken.advance(
+                    write.accountShard,
+                    Epoch.of(result.getShownAt()),
+                    result.getShownAt().getPosition(),
+                    result.getOriginFingerprint());
+        }
         servedBy = nodeName;
         return payout;
     }

@@ -11,6 +11,7 @@ import dev.payoutdb.core.proto.LogRecord;
 import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.OperatorActionList;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.version.VersionGate;
 import dev.payoutdb.server.node.commit.CommitLog;
 import dev.payoutdb.server.node.state.BankState;
 import dev.payoutdb.server.node.state.BankWaivers;
@@ -86,7 +87,11 @@ public final class OperatorActions {
         if (hasOtherAccount(list, index)) {
             return () -> AdminResults.create(Code.NOT_FOUND, "No payout has this idempotency_key and account_id.");
         }
-        OperatorAction action = list.getActions(index);
+        OperatorAction action = addActionId(list.getActions(index), list.getActionId());
+        if (action.getActionId() != 0
+                && state.getHeader().getRecentActionIdsList().contains(action.getActionId())) {
+            return () -> answerDuplicate(action);
+        }
         return switch (action.getActionCase()) {
             case RESOLVE -> payoutActions.beginResolution(action);
             case SETTLE_CONFLICT -> payoutActions.beginSettlement(action);
@@ -123,10 +128,33 @@ public final class OperatorActions {
                 appendAction(action);
                 yield AdminResult::newBuilder;
             }
-            // A pay run is cancelled by a PayRunRequest.
-            case CANCEL_PAY_RUN_ID, REISSUE_IDEMPOTENCY_KEY, ACTION_NOT_SET ->
+            // A pay run is cancelled by a PayRunRequest, and an employer is changed by a PayFileRequest.
+            case CANCEL_PAY_RUN_ID, REISSUE_IDEMPOTENCY_KEY, UPDATE_EMPLOYER, ACTION_NOT_SET ->
                 () -> AdminResults.create(Code.PRECONDITION_FAILED, "This release does not know the action.");
         };
+    }
+
+    private OperatorAction addActionId(OperatorAction action, long actionId) {
+        return actionId != 0 && VersionGate.ACTION_IDS.isOpen(state.getHeader().getRulesVersion())
+                ? action.toBuilder().setActionId(actionId).build()
+                : action;
+    }
+
+    /** A duplicate may be a retry whose caller still waits, so it succeeds only while the effect of {@code action} holds. */
+    private AdminResult.Builder answerDuplicate(OperatorAction action) {
+        boolean isInEffect = switch (action.getActionCase()) {
+            case SET_OUTBOX_PAUSED -> state.getHeader().getOutboxPaused() == action.getSetOutboxPaused();
+            case SET_PRIMARY_PINNED -> state.getHeader().hasPinnedBy() == action.getSetPrimaryPinned();
+            case DECLARE_OTHER_SYSTEMS ->
+                state.getUnexplainedReceipts().getState().getOtherSystems().equals(action.getDeclareOtherSystems());
+            default -> true;
+        };
+        return isInEffect
+                ? AdminResult.newBuilder()
+                        .setPauseVersion(computePauseVersion(state.getHeader().getLastPause()))
+                : AdminResults.create(
+                        Code.PRECONDITION_FAILED,
+                        "An earlier attempt of this request has taken effect, and a later request has undone it. Send a new request if it still applies.");
     }
 
     /**

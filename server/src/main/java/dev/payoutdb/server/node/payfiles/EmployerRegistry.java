@@ -3,11 +3,18 @@ package dev.payoutdb.server.node.payfiles;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.proto.Attribution;
+import dev.payoutdb.core.proto.EmployerSettings;
 import dev.payoutdb.core.proto.EmployerView;
+import dev.payoutdb.core.proto.LogRecord;
+import dev.payoutdb.core.proto.OperatorAction;
 import dev.payoutdb.core.proto.PayFileReply;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
 import dev.payoutdb.core.proto.PayFileRequest;
 import dev.payoutdb.core.proto.StoredEmployer;
+import dev.payoutdb.core.version.VersionGate;
+import dev.payoutdb.server.node.commit.CommitLog;
+import java.util.TreeMap;
 
 /** Adds, changes and lists the employers of one home shard. Each method must run in a task of {@link HomeRows}. */
 final class EmployerRegistry {
@@ -16,8 +23,10 @@ final class EmployerRegistry {
     private static final int MAX_PAGE_SIZE = 1_000;
 
     private final Homes homes;
+    private final CommitLog commitLog;
 
-    EmployerRegistry(Homes homes) {
+    EmployerRegistry(Homes homes, CommitLog commitLog) {
+        this.commitLog = commitLog;
         this.homes = homes;
     }
 
@@ -49,6 +58,7 @@ final class EmployerRegistry {
     PayFileReply.Builder putEmployer(PayFileBook book, PayFileRequest.EmployerUpdate update) {
         StoredEmployer stored = book.getEmployer();
         if (stored.getSettingsVersion() == update.getExpectedVersion()) {
+            recordAction(book.getEmployerName(), stored.getSettings(), update);
             book.updateEmployer(employer -> employer.setSettings(update.getSettings())
                     .setSettingsVersion(update.getExpectedVersion() + 1)
                     .setUpdatedBy(update.getUpdatedBy()));
@@ -63,6 +73,31 @@ final class EmployerRegistry {
                                     update.getExpectedVersion(), book.getEmployerName(), stored.getSettingsVersion()));
         }
         return PayFileReply.newBuilder().addEmployers(createView(book));
+    }
+
+    /** The record precedes the change in the log, so no change commits without it. */
+    private void recordAction(String employer, EmployerSettings oldSettings, PayFileRequest.EmployerUpdate update) {
+        if (VersionGate.EMPLOYER_ACTIONS.isOpen(
+                homes.context.getState().getHeader().getRulesVersion())) {
+            String reason = "Version %d of the employer %s has the approval thresholds %s. Before: %s."
+                    .formatted(
+                            update.getExpectedVersion() + 1,
+                            employer,
+                            formatThresholds(update.getSettings()),
+                            formatThresholds(oldSettings));
+            commitLog.append(LogRecord.newBuilder()
+                    .setOperatorAction(OperatorAction.newBuilder()
+                            .setAttribution(Attribution.newBuilder()
+                                    .setActor(update.getUpdatedBy())
+                                    .setReason(reason))
+                            .setUpdateEmployer(employer)));
+        }
+    }
+
+    private static String formatThresholds(EmployerSettings settings) {
+        return settings.hasApprovalThresholds()
+                ? new TreeMap<>(settings.getApprovalThresholds().getAmountsByCurrencyMap()) + " in minor units"
+                : "none";
     }
 
     private void addToIndex(PayFileBook book) {

@@ -77,7 +77,7 @@ public final class PayFileService {
                         && !isDraining.getAsBoolean()
                         && context.getState().permits(ShardOperation.READ_ROWS));
         homes = new Homes(context, scope, commitLog, rows, this::maySeal);
-        employers = new EmployerRegistry(homes);
+        employers = new EmployerRegistry(homes, commitLog);
         defaultRules = new DefaultRules(homes);
         paymentClaims = new PaymentClaims(homes, commitLog, appender, defaultRules);
         rebuild = new HomeRebuild(homes, scope);

@@ -19,6 +19,7 @@ final class PendingRead {
     @Nullable
     Runnable releaseRows;
 
+    private boolean dependsOnOtherRows;
     private boolean freshnessRequired;
     private long requiredNanos;
 
@@ -31,6 +32,15 @@ final class PendingRead {
         if (query.hasMaxStalenessUs()) {
             limitStaleness(query.getMaxStalenessUs());
         }
+    }
+
+    boolean dependsOnOtherRows() {
+        return dependsOnOtherRows;
+    }
+
+    /** Records that a proof that the named rows are unchanged does not suffice for the answer. */
+    void markDependsOnOtherRows() {
+        dependsOnOtherRows = true;
     }
 
     /** Tightens the requirement to {@code maxStalenessUs} before the arrival. Returns whether it changed. */

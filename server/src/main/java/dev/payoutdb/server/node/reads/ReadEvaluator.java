@@ -60,13 +60,25 @@ final class ReadEvaluator {
             case WAIT -> null;
             case REFUSE -> createRefusal(read.query, tokenCheck);
             case SERVE -> serveRead(read, state.getApplied().getPosition(), prover.getProvenTime(), nowNanos);
-            case SERVE_UNCHANGED ->
-                serveRead(
-                        read,
-                        Math.max(state.getApplied().getPosition(), changes.getCoveredPosition()),
-                        changes.getCoveredTime(),
-                        nowNanos);
+            case SERVE_UNCHANGED -> serveUnchanged(read, nowNanos);
         };
+    }
+
+    private ReadResult.@Nullable Builder serveUnchanged(PendingRead read, long nowNanos) {
+        ReadResult.Builder result = serveRead(
+                read,
+                Math.max(state.getApplied().getPosition(), changes.getCoveredPosition()),
+                changes.getCoveredTime(),
+                nowNanos);
+        if (result == null || !result.hasShownAt()) {
+            return result;
+        }
+        read.markDependsOnOtherRows();
+        return evaluate(read, nowNanos);
+    }
+
+    private boolean isUnchanged(PendingRead read) {
+        return !read.dependsOnOtherRows() && changes.isUnchanged(read.query);
     }
 
     /** Returns whether {@link #evaluate} would return null, without reading any row. */
@@ -95,7 +107,7 @@ final class ReadEvaluator {
     /** Starts what a waiting {@code read} waits for. */
     void requestProgress(PendingRead read) {
         boolean reached = checkToken(read) instanceof TokenCheck.Reached;
-        boolean unchanged = changes.isUnchanged(read.query);
+        boolean unchanged = isUnchanged(read);
         if (!reached && unchanged && !isTokenCovered(read.query)) {
             prover.requestProbe(read.arrivalNanos);
         } else if (!read.isFreshEnough(prover.getProvenTime())) {
@@ -140,7 +152,7 @@ final class ReadEvaluator {
         if (reached && read.isFreshEnough(prover.getProvenTime())) {
             return Verdict.SERVE;
         }
-        boolean unchanged = changes.isUnchanged(read.query);
+        boolean unchanged = isUnchanged(read);
         if (unchanged
                 && (reached || isTokenCovered(read.query))
                 && (read.isFreshEnough(changes.getCoveredTime()) || read.isFreshEnough(prover.getProvenTime()))) {
@@ -287,6 +299,9 @@ final class ReadEvaluator {
                 break;
             }
             result.addPayouts(payout.bytes());
+            if (payout.dependsOnOtherRows()) {
+                result.setShownAt(state.getApplied());
+            }
             versionEpoch = Math.max(versionEpoch, payout.fields().getVersionEpoch());
             key = result.getPayoutsCount() < limit ? payout.fields().getPreviousKey() : "";
         }

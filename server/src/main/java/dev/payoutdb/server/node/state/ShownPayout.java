@@ -14,4 +14,13 @@ public record ShownPayout(StoredPayoutOrBuilder fields, ByteString bytes) {
     public static ShownPayout encode(StoredPayout payout) {
         return new ShownPayout(payout, payout.toByteString());
     }
+
+    /** Returns whether its allowed actions depend on its chain, its run or its shard, which change without its version. */
+    public boolean dependsOnOtherRows() {
+        return switch (fields.getState()) {
+            case PAID -> false;
+            case PENDING, SUBMITTED -> fields.getShardActionsCount() > 0;
+            default -> true;
+        };
+    }
 }

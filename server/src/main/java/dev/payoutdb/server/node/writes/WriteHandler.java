@@ -414,9 +414,10 @@ public final class WriteHandler {
     }
 
     private WriteResult.Builder showPayout(Outcome outcome, ShownPayout payout) {
-        return createResult(outcome)
+        WriteResult.Builder result = createResult(outcome)
                 .setPayout(payout.bytes())
                 .setVersionEpochId(state.getEpochId(payout.fields().getVersionEpoch()));
+        return payout.dependsOnOtherRows() ? result.setShownAt(state.getApplied()) : result;
     }
 
     private static boolean isReplay(StoredPayout existing, ByteString body) {

@@ -68,7 +68,7 @@ public interface ShardRows {
 
     void markResubmitted(StoredPayoutOrBuilder current);
 
-    /** Moves the held payouts of {@code release} to the pending index. It changes neither their rows nor their versions. */
+    /** Moves the held payouts of {@code release} to the pending index. Clients see their holds end, so each gets a new version. */
     void releaseHold(HoldRelease.Part release, RecordStamp stamp);
 
     /** Counts {@code payout} in the pay run that its evidence has just been given. */

@@ -18,6 +18,7 @@ import dev.payoutdb.core.proto.StoredBatch;
 import dev.payoutdb.core.proto.StoredOperatorAction;
 import dev.payoutdb.core.proto.StoredPayout;
 import dev.payoutdb.core.proto.StoredPayoutOrBuilder;
+import dev.payoutdb.core.version.VersionGate;
 import dev.payoutdb.server.node.state.RowListener;
 import dev.payoutdb.server.node.state.ShardState;
 import dev.payoutdb.server.node.state.StateListener;
@@ -192,7 +193,15 @@ public final class TableRows implements ShardRows {
         }
         HoldRows.advanceRelease(state.tables, release, stamp);
         getHeader().setPendingCount(getHeader().getPendingCount() + payouts.size());
-        payouts.forEach(payout -> notifyListeners(payout, stamp));
+        boolean addsVersions = VersionGate.VERSIONED_RELEASE.isOpen(getHeader().getRulesVersion());
+        for (PayoutRow payout : payouts) {
+            if (addsVersions) {
+                addVersion(openForUpdate(payout), payout.getSummary(), stamp, (_, _) -> FeedEntry.ADDITIONAL);
+                finishedPayouts.add(payout.getEvidence());
+            } else {
+                notifyListeners(payout, stamp);
+            }
+        }
     }
 
     @Override

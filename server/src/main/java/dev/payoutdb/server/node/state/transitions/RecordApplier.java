@@ -38,6 +38,9 @@ import java.util.List;
  * a node that copied a gap agrees with one that had the original records.
  */
 public final class RecordApplier {
+    /** Every write of the header includes them. */
+    private static final int MAX_ACTION_ID_COUNT = 64;
+
     /**
      * Release 0.7.0 put any number of sweeps into one chunk, which is applied in parts of this size. No chunk of a later primary
      * reaches it, so a primary never decides on a partly applied state.
@@ -292,6 +295,9 @@ public final class RecordApplier {
 
     private void applyOperatorAction(OperatorAction action, RecordStamp stamp) {
         rows.insertAction(action, stamp);
+        if (action.getActionId() != 0) {
+            recordActionId(action.getActionId());
+        }
         Attribution operator = action.getAttribution();
         switch (action.getActionCase()) {
             case RESOLVE -> results.applyResolution(action.getResolve(), operator, stamp);
@@ -335,9 +341,17 @@ public final class RecordApplier {
             case DECLARE_OTHER_SYSTEMS ->
                 state.getUnexplainedReceipts().setOtherSystems(action.getDeclareOtherSystems());
             case CONFIRM_CONFIGURATION -> applyConfirmation(action.getConfirmConfiguration(), stamp);
+            case UPDATE_EMPLOYER -> {}
             case REISSUE_IDEMPOTENCY_KEY, ACTION_NOT_SET ->
                 throw new IllegalStateException("Unknown operator action at position=" + stamp.position());
         }
+    }
+
+    private void recordActionId(long actionId) {
+        List<Long> earlierIds = rows.getHeader().getRecentActionIdsList();
+        List<Long> keptIds = List.copyOf(
+                earlierIds.subList(Math.max(0, earlierIds.size() + 1 - MAX_ACTION_ID_COUNT), earlierIds.size()));
+        rows.getHeader().clearRecentActionIds().addAllRecentActionIds(keptIds).addRecentActionIds(actionId);
     }
 
     private void applyConfirmation(ConfigurationConfirmation confirmation, RecordStamp stamp) {

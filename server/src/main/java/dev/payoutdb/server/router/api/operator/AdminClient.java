@@ -86,19 +86,26 @@ public final class AdminClient {
      * the position that the reply reflects. Once a change may have committed, no failure of the exchange is {@code not_committed}.
      */
     Future<AdminReply> sendInSession(Exchange exchange, int shard, AdminRequest request, long timeoutMs) {
-        List<LogPoint> checkedPoints = exchange.getToken().getPoints(shard);
         boolean isChange = !AdminRequests.isListing(request);
         if (isChange) {
             exchange.recordChange();
         }
+        return sendWithToken(exchange, shard, request, timeoutMs).andThen(result -> {
+            if (isChange && isWhollyRefused(result)) {
+                exchange.recordRefusedChange();
+            }
+        });
+    }
+
+    /** As {@link #sendInSession}, for a request whose reply tells whether it has changed anything. */
+    Future<AdminReply> sendWithToken(Exchange exchange, int shard, AdminRequest request, long timeoutMs) {
+        List<LogPoint> checkedPoints = exchange.getToken().getPoints(shard);
         return sendToPrimary(
                         shard, request.toBuilder().addAllToken(checkedPoints).build(), timeoutMs)
                 .andThen(result -> {
-                    if (result.succeeded()) {
+                    // A home shard of release 0.7.0 reports no position.
+                    if (result.succeeded() && result.result().hasApplied()) {
                         recordShown(exchange, shard, checkedPoints, result.result());
-                    }
-                    if (isChange && isWhollyRefused(result)) {
-                        exchange.recordRefusedChange();
                     }
                 });
     }

@@ -95,7 +95,7 @@ public final class EmployerEndpoints {
 
     private void sendRequest(Exchange exchange, String employer, PayFileRequest.Builder request) {
         exchange.continueAfter(
-                PayFileEndpoints.sendRequest(client, employer, request),
+                PayFileEndpoints.sendRequest(client, exchange, employer, request),
                 reply -> exchange.reply(200, json -> writeEmployer(json, reply.getEmployers(0))));
     }
 
@@ -109,7 +109,8 @@ public final class EmployerEndpoints {
                 .build();
         exchange.reserveItems(limit);
         exchange.continueAfter(
-                ShardReplies.askAllShards(client, shard -> PayFileEndpoints.sendToShard(client, shard, request)),
+                ShardReplies.askAllShards(
+                        client, shard -> PayFileEndpoints.sendToShard(client, exchange, shard, request)),
                 shards -> {
                     Optional<Problem> problem = shards.findProblem("the employers cannot be listed");
                     if (problem.isPresent() && !allowsPartial) {

@@ -56,7 +56,8 @@ public final class HoldEndpoints {
                         .setAfterPayRunId(Strings.nullToEmpty(Cursors.decode(listName, exchange.getQuery())))
                         .setLimit(limit))
                 .build();
-        IntFunction<Future<PayFileReply>> sender = shard -> PayFileEndpoints.sendToShard(client, shard, request);
+        IntFunction<Future<PayFileReply>> sender =
+                shard -> PayFileEndpoints.sendToShard(client, exchange, shard, request);
         Future<ShardReplies<PayFileReply>> pages = scope.isCluster()
                 ? ShardReplies.askAllShards(client, sender)
                 : ShardReplies.askShards(
@@ -101,6 +102,7 @@ public final class HoldEndpoints {
         exchange.continueAfter(
                 PayFileEndpoints.sendRequest(
                         client,
+                        exchange,
                         Employers.parseEmployer(payRunId),
                         PayFileRequest.newBuilder().setListHeldRows(listing)),
                 reply -> {
@@ -146,6 +148,7 @@ public final class HoldEndpoints {
             exchange.continueAfter(
                     PayFileEndpoints.sendRequest(
                             client,
+                            exchange,
                             Employers.parseEmployer(payRunId),
                             PayFileRequest.newBuilder().setApprove(approval)),
                     reply -> exchange.reply(200, json -> writeHold(json, reply.getHolds(0))));

@@ -164,6 +164,10 @@ public final class ListEndpoints {
                         new LedgerId(shard, action.getWaiveBank().getLedgerEpoch()));
                 json.writeStringField("provider", action.getWaiveBank().getProvider());
             }
+            case UPDATE_EMPLOYER -> {
+                json.writeStringField("action", "update_employer");
+                json.writeStringField("employer", action.getUpdateEmployer());
+            }
             case SET_PRIMARY_PINNED ->
                 json.writeStringField("action", action.getSetPrimaryPinned() ? "pin_primary" : "unpin_primary");
             case CONFIRM_CONFIGURATION -> {

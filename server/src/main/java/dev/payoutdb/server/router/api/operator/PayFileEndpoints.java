@@ -69,20 +69,23 @@ public final class PayFileEndpoints {
     }
 
     /** Sends {@code request} to the home shard of {@code employer}. */
-    static Future<PayFileReply> sendRequest(AdminClient client, String employer, PayFileRequest.Builder request) {
+    static Future<PayFileReply> sendRequest(
+            AdminClient client, Exchange exchange, String employer, PayFileRequest.Builder request) {
         return sendToShard(
                 client,
+                exchange,
                 client.getTopology().getShardMap().getHomeShard(employer),
                 request.setEmployer(employer).build());
     }
 
-    private Future<PayFileReply> sendFileRequest(PayFileRequest.Builder request) {
-        return sendRequest(client, request.getEmployer(), request);
+    private Future<PayFileReply> sendFileRequest(Exchange exchange, PayFileRequest.Builder request) {
+        return sendRequest(client, exchange, request.getEmployer(), request);
     }
 
     /** The future fails if the reply has an error. */
-    static Future<PayFileReply> sendToShard(AdminClient client, int shard, PayFileRequest request) {
-        return client.sendToPrimary(
+    static Future<PayFileReply> sendToShard(AdminClient client, Exchange exchange, int shard, PayFileRequest request) {
+        return client.sendWithToken(
+                        exchange,
                         shard,
                         AdminRequest.newBuilder().setPayFile(request).build(),
                         client.getSetting(Setting.WRITE_TIMEOUT_MS))
@@ -113,6 +116,7 @@ public final class PayFileEndpoints {
             exchange.continueAfter(
                     sendRequest(
                                     client,
+                                    exchange,
                                     declaration.getPayRunId().isEmpty()
                                             ? exchange.getEmployer()
                                             : Employers.parseEmployer(declaration.getPayRunId()),
@@ -263,8 +267,10 @@ public final class PayFileEndpoints {
                     .build());
         }
         List<Future<PayFileReply>> uploads = Lists.partition(pages, PAGES_PER_MESSAGE).stream()
-                .map(part -> sendFileRequest(request.toBuilder()
-                        .setUpload(PayFileRequest.Upload.newBuilder().addAllPages(part))))
+                .map(part -> sendFileRequest(
+                        exchange,
+                        request.toBuilder()
+                                .setUpload(PayFileRequest.Upload.newBuilder().addAllPages(part))))
                 .toList();
         exchange.continueAfter(
                 Future.all(uploads),
@@ -289,7 +295,7 @@ public final class PayFileEndpoints {
                             .setRowCount((int) rowCount)
                             .setConfirmation(body.hasField("confirmation") ? body.getText("confirmation") : "")
                             .setDryRun(body.getBoolean("dry_run")));
-                    exchange.continueAfter(sendFileRequest(request), reply -> {
+                    exchange.continueAfter(sendFileRequest(exchange, request), reply -> {
                         StoredPayFile file = reply.getFile();
                         if (file.getState() == State.REFUSED) {
                             throw createRefusal(file, request.getSeal());
@@ -338,7 +344,7 @@ public final class PayFileEndpoints {
                 .setCursor(FindingCursor.newBuilder()
                         .setPageNumber((int) (position >>> Short.SIZE))
                         .setOffset((int) (position & 0xffff))));
-        exchange.continueAfter(sendFileRequest(request), reply -> {
+        exchange.continueAfter(sendFileRequest(exchange, request), reply -> {
             FindingCursor next = reply.getNextCursor();
             long nextPosition = ((long) next.getPageNumber() << Short.SIZE) + next.getOffset();
             exchange.replyArray(

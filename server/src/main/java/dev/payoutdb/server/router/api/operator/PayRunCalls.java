@@ -36,6 +36,7 @@ final class PayRunCalls {
     Future<Long> countDeclaredKeys(List<String> keys) {
         return PayFileEndpoints.sendRequest(
                         client,
+                        exchange,
                         Employers.parseEmployer(payRunId),
                         PayFileRequest.newBuilder()
                                 .setCountKeys(PayFileRequest.RunKeys.newBuilder()

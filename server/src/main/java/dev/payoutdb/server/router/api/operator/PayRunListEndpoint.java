@@ -102,7 +102,8 @@ public final class PayRunListEndpoint {
                         .setBeforeMs(beforeMs)
                         .setLimit(limit))
                 .build();
-        IntFunction<Future<PayFileReply>> sender = shard -> PayFileEndpoints.sendToShard(client, shard, request);
+        IntFunction<Future<PayFileReply>> sender =
+                shard -> PayFileEndpoints.sendToShard(client, exchange, shard, request);
         Future<ShardReplies<PayFileReply>> homePages = scope.isCluster()
                 ? ShardReplies.askAllShards(client, sender)
                 : ShardReplies.askShards(

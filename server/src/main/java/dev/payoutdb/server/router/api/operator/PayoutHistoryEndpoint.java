@@ -44,7 +44,7 @@ public final class PayoutHistoryEndpoint {
     public void getHistory(Exchange exchange) throws InvalidPayoutException {
         String key = exchange.getScope().readKey("idempotency_key", exchange.getPathParameter("idempotency_key"));
         exchange.continueAfter(readPayout(exchange, key), payout -> {
-            Future<StoredRunHold.Release> release = readRelease(payout.getEvidence());
+            Future<StoredRunHold.Release> release = readRelease(exchange, payout.getEvidence());
             Future<List<StoredOperatorAction>> actions = PayoutHistory.hasOperatorAction(payout)
                     ? readActions(payout, payout.getCommitPosition(), MAX_ACTION_PAGE_COUNT, new ArrayList<>())
                     : Future.succeededFuture(List.of());
@@ -74,7 +74,7 @@ public final class PayoutHistoryEndpoint {
         });
     }
 
-    private Future<StoredRunHold.Release> readRelease(PayoutEvidence evidence) {
+    private Future<StoredRunHold.Release> readRelease(Exchange exchange, PayoutEvidence evidence) {
         if (!evidence.hasHold()) {
             return Future.succeededFuture(StoredRunHold.Release.getDefaultInstance());
         }
@@ -83,6 +83,7 @@ public final class PayoutHistoryEndpoint {
                 .setHoldId(evidence.getHold().getId());
         return PayFileEndpoints.sendRequest(
                         client,
+                        exchange,
                         Employers.parseEmployer(evidence.getPayRunId()),
                         PayFileRequest.newBuilder().setGetHold(hold))
                 .map(PayFileReply::getRelease);
