@@ -70,6 +70,7 @@ abstract class AbstractArchiveTest extends AbstractCommandTest {
             return;
         }
         assertThat(listArrivals()).doesNotContainAnyElementsOf(heldKeys);
+        assertHeldWagesAreIndexed();
         Path tokenFile = Files.writeString(
                 Files.createTempFile(directory, "approver", ".token"),
                 cluster.addCredential("approver", Role.APPROVER, List.of(EMPLOYER)));
@@ -89,6 +90,27 @@ abstract class AbstractArchiveTest extends AbstractCommandTest {
                 tokenFile.toString(),
                 "--reason",
                 "Reviewed");
+    }
+
+    /** The claims of a held run do not expire. Release 0.7.0 indexed them by destination, and the upgrade adds their accounts. */
+    private void assertHeldWagesAreIndexed() throws IOException {
+        String text = Files.readString(directory.resolve("cluster/held-run.csv"));
+        for (String changedText : List.of(text.replace("held-", "other-"), text.replace(",55019283", ",66019283"))) {
+            String path = Files.writeString(directory.resolve("repeated.csv"), changedText)
+                    .toString();
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(runCommand(
+                                            5,
+                                            "pay",
+                                            path,
+                                            "--employer",
+                                            EMPLOYER,
+                                            "--pay-run=again",
+                                            "--period=2027-01-01..2027-01-31",
+                                            "--dry-run")
+                                    .errorOutput())
+                            .contains("repeated_wage", "12 findings"));
+        }
     }
 
     /** Returns a key once for each time that the bank received it. A later result has the ID of its acceptance. */
