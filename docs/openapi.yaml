@@ -971,6 +971,7 @@ paths:
       description: Failovers and other switchovers still happen.
       parameters:
         - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/ActionId'
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
@@ -990,6 +991,7 @@ paths:
       description: The reply does not wait for the return.
       parameters:
         - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/ActionId'
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
@@ -1044,6 +1046,7 @@ paths:
         concurrent resume.
       parameters:
         - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/ActionId'
         - $ref: '#/components/parameters/SessionToken'
       requestBody:
         required: true
@@ -1490,6 +1493,7 @@ paths:
       description: Their later receipts raise no alarm and start no restore. Send it to every shard.
       parameters:
         - $ref: '#/components/parameters/Shard'
+        - $ref: '#/components/parameters/ActionId'
       requestBody:
         required: true
         content:
@@ -1708,8 +1712,14 @@ components:
       name: Session-Token
       in: header
       description: >-
-        The header of the session's last reply. The answer is at least as new as all that the token covers. The lists
-        and ledgers for operators come from the primaries, and never report `token_lost`.
+        The header of the session's last reply. The answer is at least as new as all that the token covers.
+      schema: {type: string}
+    ActionId:
+      name: Payoutdb-Action-Id
+      in: header
+      description: >-
+        A random value that is the same in all attempts of one request. The shard remembers its last 64, and does not perform a duplicate.
+        If a later request has undone the action, the duplicate gets `precondition_failed`.
       schema: {type: string}
     Employer:
       name: Payoutdb-Employer
@@ -1999,8 +2009,7 @@ components:
         pay_date: {type: string, format: date, description: That of its request.}
         hold_reason:
           description: >-
-            Present while the payout is held. It ends without a new `version`. A payout with `schedule` may need an approval too, which its
-            run's `hold` shows.
+            Present while the payout is held. A payout with `schedule` may need an approval too, which its run's `hold` shows.
           type: string
           enum: [schedule, approval]
         return:
@@ -2948,7 +2957,8 @@ components:
           enum: [resolve, pause_outbox, resume_outbox, sign_off, settle_contradictions, confirm_fence,
                  settle_conflict, cancel, cancel_pay_run, write_off, reissue,
                  confirm_configuration, accept_receipts, declare_other_systems, pin_primary, unpin_primary,
-                 dismiss_salvage, waive_bank]
+                 dismiss_salvage, waive_bank, update_employer]
+        employer: {type: string}
         provider: {type: string}
         key_prefixes: {type: array, items: {type: string}}
         field: {type: string}
