@@ -41,6 +41,9 @@ final class RailIndex {
     /** By the ordinal of a segment's first entry: its number and time. */
     private static final byte ORDINALS = 'O';
 
+    /** By a segment, and the hash of an idempotency key that it has an invalid receipt of: that key. 0.7.0 did not write them. */
+    private static final byte CONFLICTS = 'C';
+
     private static final byte REJECTED_ORDINALS = 'X';
     private static final byte STAGED_FILES = 'F';
     private static final byte UNACKNOWLEDGED_FILES = 'U';
@@ -104,6 +107,10 @@ final class RailIndex {
                             : FINAL_RESULT);
             if (receipt.getSubmitted()) {
                 next.setNextOrdinal(next.getNextOrdinal() + 1);
+            } else if (!receipt.getInvalidReason().isEmpty()) {
+                rows.put(
+                        createKey(CONFLICTS, segment.getNumber(), hashKey(receipt.getIdempotencyKey())),
+                        receipt.getIdempotencyKey().getBytes(StandardCharsets.UTF_8));
             } else if (receipt.getDeclined()) {
                 references
                         .parseOrdinal(receipt.getReceiptId())
@@ -218,6 +225,15 @@ final class RailIndex {
     List<Long> listSegments(String idempotencyKey) {
         return scanKey(idempotencyKey).stream()
                 .map(row -> ByteBuffer.wrap(row.key()).getLong(1 + Long.BYTES))
+                .toList();
+    }
+
+    /** Returns the keys that have an invalid receipt after the segment {@code number}. */
+    List<String> listConflictingKeysAfter(long number) {
+        return store
+                .scan(createKey(CONFLICTS, number + 1), createKey(CONFLICTS, Long.MAX_VALUE), Integer.MAX_VALUE)
+                .stream()
+                .map(row -> new String(row.value(), StandardCharsets.UTF_8))
                 .toList();
     }
 

@@ -25,13 +25,18 @@ import java.util.stream.LongStream;
 final class ReplacementCheck {
     static final String WITHDRAWAL_CODE = "original_disputed";
 
+    private record Replacement(String replacedKey, String accountId, long segmentNumber) {}
+
     private final Rail rail;
-    private final Map<Long, String> replacedKeysByOrdinal = new LinkedHashMap<>();
+    private final Map<Long, Replacement> replacementsByOrdinal = new LinkedHashMap<>();
 
     /** These have the earlier payouts of all chains, as far as the archive knows them. */
     private final ListMultimap<String, LoggedReceipt> receiptsByKey = ArrayListMultimap.create();
 
     private final Map<String, String> replacedKeysByKey = new HashMap<>();
+
+    /** The payouts of {@link #receiptsByKey}, which include those with a conflict since the first replacement was queued. */
+    private final ListMultimap<String, String> keysByAccount = ArrayListMultimap.create();
 
     /** The entries that an open report names, by their reference or their file. */
     private final RangeSet<Long> reportedOrdinals = TreeRangeSet.create();
@@ -43,12 +48,17 @@ final class ReplacementCheck {
     /** Takes the file's entries in ascending order. */
     void addEntry(long ordinal, PayoutRequest payout) {
         if (!payout.getReplaces().isEmpty()) {
-            replacedKeysByOrdinal.put(ordinal, payout.getReplaces());
+            replacementsByOrdinal.put(
+                    ordinal,
+                    new Replacement(
+                            payout.getReplaces(),
+                            payout.getAccountId(),
+                            rail.log().getIndex().getSubmission(ordinal).segmentNumber()));
         }
     }
 
     boolean hasEntries() {
-        return !replacedKeysByOrdinal.isEmpty();
+        return !replacementsByOrdinal.isEmpty();
     }
 
     /** Returns a decline for each entry that must stay out of the file, by its ordinal. */
@@ -59,10 +69,8 @@ final class ReplacementCheck {
         }
         readChains();
         readOpenReports();
-        LongStream ordinals = replacedKeysByOrdinal.entrySet().stream()
-                .filter(entry -> isChainDisputed(
-                        entry.getValue(),
-                        rail.log().getIndex().getSubmission(entry.getKey()).segmentNumber()))
+        LongStream ordinals = replacementsByOrdinal.entrySet().stream()
+                .filter(entry -> isChainDisputed(entry.getValue()))
                 .mapToLong(Map.Entry::getKey);
         rail.log().visitEntries(ordinals, (ordinal, acceptance) -> {
             withdrawals.put(
@@ -78,7 +86,11 @@ final class ReplacementCheck {
     }
 
     private void readChains() throws IOException {
-        Set<String> keys = new HashSet<>(replacedKeysByOrdinal.values());
+        Set<String> keys = new HashSet<>(rail.log()
+                .getIndex()
+                .listConflictingKeysAfter(
+                        replacementsByOrdinal.values().iterator().next().segmentNumber()));
+        replacementsByOrdinal.values().forEach(replacement -> keys.add(replacement.replacedKey()));
         while (!keys.isEmpty()) {
             List<LoggedReceipt> receipts = rail.log().readLoggedReceipts(keys);
             rail.lease().renewIfDue();
@@ -86,9 +98,10 @@ final class ReplacementCheck {
             for (LoggedReceipt logged : receipts) {
                 String key = logged.receipt().getIdempotencyKey();
                 if (!receiptsByKey.containsKey(key)) {
-                    String replacedKey = RailLog.parsePayout(logged.receipt()).getReplaces();
-                    replacedKeysByKey.put(key, replacedKey);
-                    keys.add(replacedKey);
+                    PayoutRequest payout = RailLog.parsePayout(logged.receipt());
+                    replacedKeysByKey.put(key, payout.getReplaces());
+                    keysByAccount.put(payout.getAccountId(), key);
+                    keys.add(payout.getReplaces());
                 }
                 receiptsByKey.put(key, logged);
             }
@@ -118,23 +131,31 @@ final class ReplacementCheck {
         }
     }
 
-    private boolean isChainDisputed(String replacedKey, long queuedSegmentNumber) {
-        Set<String> visitedKeys = new HashSet<>();
-        for (String key = replacedKey;
-                !key.isEmpty() && visitedKeys.add(key);
-                key = replacedKeysByKey.getOrDefault(key, "")) {
-            Set<String> receiptIds = new HashSet<>();
-            for (LoggedReceipt logged : receiptsByKey.get(key)) {
-                String receiptId = logged.receipt().getReceiptId();
-                // A payout that has failed can get a further receipt ID only from a conflict.
-                boolean isConflict = receiptIds.add(receiptId)
-                        && logged.segmentNumber() > queuedSegmentNumber
-                        && !logged.receipt().hasChangeNotice();
-                if (isConflict
-                        || rail.log().getReferences().parseOrdinal(receiptId).stream()
-                                .anyMatch(reportedOrdinals::contains)) {
-                    return true;
-                }
+    private boolean isChainDisputed(Replacement replacement) {
+        Set<String> keys = new HashSet<>();
+        String key = replacement.replacedKey();
+        while (replacedKeysByKey.containsKey(key) && keys.add(key)) {
+            key = replacedKeysByKey.getOrDefault(key, "");
+        }
+        // The archive lacks a payout that was cancelled unsent, so any payout of the account may precede it.
+        if (!key.isEmpty()) {
+            keys.addAll(keysByAccount.get(replacement.accountId()));
+        }
+        return keys.stream().anyMatch(earlierKey -> isDisputedAfter(earlierKey, replacement.segmentNumber()));
+    }
+
+    private boolean isDisputedAfter(String key, long segmentNumber) {
+        Set<String> receiptIds = new HashSet<>();
+        for (LoggedReceipt logged : receiptsByKey.get(key)) {
+            String receiptId = logged.receipt().getReceiptId();
+            // A payout that has failed can get a further receipt ID only from a conflict.
+            boolean isConflict = receiptIds.add(receiptId)
+                    && logged.segmentNumber() > segmentNumber
+                    && !logged.receipt().hasChangeNotice();
+            if (isConflict
+                    || rail.log().getReferences().parseOrdinal(receiptId).stream()
+                            .anyMatch(reportedOrdinals::contains)) {
+                return true;
             }
         }
         return false;

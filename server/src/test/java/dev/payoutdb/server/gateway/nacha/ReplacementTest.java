@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway.nacha;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replacements of the first entry, which the bank has returned. */
 class ReplacementTest extends ReportScenario {
@@ -73,6 +75,33 @@ class ReplacementTest extends ReportScenario {
         assertThat(listCodes(second)).containsExactly("original_disputed");
         assertThat(fixture.bank.fileHeaders).hasSize(2);
         assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void withdrawsByItsAccountAReplacementWhoseChainHasAnUnsentPayout() throws IOException {
+        PayoutRequest.Builder replacement = fixture.createPayout("acme").setReplaces("cancelled");
+        submitPayouts(replacement, fixture.createPayout("bolt").setReplaces("also-cancelled"));
+
+        fixture.bank.addReport("later.ach", formatReturnFile(0, "R68"));
+        runStepAfter(2_000);
+
+        assertThat(listCodes(replacement)).containsExactly("original_disputed");
+        assertThat(listLaterArrivals()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sendsNoStagedReplacementAfterADishonor() {
+        runSetUp(() -> {
+            fixture.bank.refusesRenames = true;
+            submitPayouts(fixture.createPayout("acme").setReplaces(ORIGINAL_KEY));
+            runStepAfter(2_000);
+            assertThat(importResults("later.ach", formatReturnFile(0, "R68"))).containsExactly("conflict");
+            fixture.bank.refusesRenames = false;
+            runStepAfter(60_000);
+        });
+
+        assertThat(listLaterArrivals()).isEmpty();
     }
 
     @Test
