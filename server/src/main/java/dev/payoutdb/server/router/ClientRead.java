@@ -80,14 +80,36 @@ final class ClientRead {
     }
 
     private void readPayoutThroughClaim(String key, Consumer<Result<EncodedPayout>> callback) {
+        readPayoutThroughClaim(key, null, callback);
+    }
+
+    /**
+     * A claim is first read at any staleness, and may be one that a forced failover has lost. So if its account lacks the payout, the
+     * claim is read again, as fresh as that absence.
+     *
+     * @param absentAccountId the account of the first claim, in the second read
+     */
+    private void readPayoutThroughClaim(
+            String key, @Nullable String absentAccountId, Consumer<Result<EncodedPayout>> callback) {
         // Without the account, a caller cannot tell whether its token covers the claim's shard or the payout's.
         long absenceMaxStalenessMs =
                 options.hasToken() ? 0 : options.maxStalenessMs().orElse(0);
         ShardRead read =
                 createRead(shardMap.getClaimShard(key), ReadQuery.Kind.CLAIM, key, "", callback, (result, _) -> {
                     if (result.getStatus() == ReadResult.Status.FOUND) {
-                        hints.putShard(key, shardMap.getAccountShard(result.getClaimAccountId()));
-                        readPayoutOfAccount(key, result.getClaimAccountId(), absenceMaxStalenessMs, callback);
+                        String accountId = result.getClaimAccountId();
+                        hints.putShard(key, shardMap.getAccountShard(accountId));
+                        if (accountId.equals(absentAccountId)) {
+                            callback.accept(createNotFound("No payout has this idempotency key."));
+                            return;
+                        }
+                        readPayoutOfAccount(key, accountId, absenceMaxStalenessMs, payout -> {
+                            if (absentAccountId == null && isNotFound(payout)) {
+                                readPayoutThroughClaim(key, accountId, callback);
+                            } else {
+                                callback.accept(payout);
+                            }
+                        });
                     } else if (result.getMayBeLost() || hasUnknownEntry()) {
                         checkWholeToken(
                                 result.getMayBeLost(),
@@ -98,7 +120,14 @@ final class ClientRead {
                     }
                 });
         read.absenceMaxStalenessMs = absenceMaxStalenessMs;
+        if (absentAccountId != null) {
+            read.maxStalenessMs = absenceMaxStalenessMs;
+        }
         dispatcher.submit(read);
+    }
+
+    private static boolean isNotFound(Result<?> result) {
+        return result instanceof Result.Failure<?> failure && failure.error().code() == ErrorCode.NOT_FOUND;
     }
 
     private boolean hasUnknownEntry() {

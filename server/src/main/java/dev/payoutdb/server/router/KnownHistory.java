@@ -40,6 +40,11 @@ final class KnownHistory {
         return ancestry == Ancestry.ANCESTOR || ancestry == Ancestry.DESCENDANT;
     }
 
+    /** Returns whether a node that has applied {@code point} has records that the shard has lost. */
+    boolean isFork(LogPoint point) {
+        return history != null && point.getPosition() > 0 && Ancestry.compare(point, history) == Ancestry.FORK;
+    }
+
     /** Returns the epoch whose rolled-back disks lost a token's {@code entry}, or 0. The shard must be proven to lack the entry. */
     long findLosingEpoch(LogPoint entry) {
         return entry.getEpochId() != Epoch.NO_ID

@@ -49,6 +49,9 @@ final class ReadDispatcher {
 
     private static final long MAX_REFUSAL_DELAY_MS = 500;
 
+    private static final ReadResult UNAVAILABLE =
+            ReadResult.newBuilder().setStatus(ReadResult.Status.UNAVAILABLE).build();
+
     /** One message to one node. An entry of {@code reads} becomes null when its attempt ends. */
     private static final class Batch {
         final NodeState node;
@@ -298,10 +301,14 @@ final class ReadDispatcher {
                 node.recordRoundTrip(loop.nanoTime() - batch.sentAtNanos);
             }
         }
+        // A follower that is cut off from the new primary cannot know that its records are lost.
+        boolean isForked = !batch.toPrimary
+                && reply.getResultsCount() > 0
+                && directory.getHistory(node.shard).isFork(reply.getApplied());
         for (ReadResult result : reply.getResultsList()) {
             ShardRead read = endAttempt(batch, result.getIndex(), result.getStatus() != ReadResult.Status.OVERLOADED);
             if (read != null && !read.finished) {
-                handleResult(read, batch, result, nowMs);
+                handleResult(read, batch, isForked ? UNAVAILABLE : result, nowMs);
             }
         }
         if (batch.openCount == 0) {

@@ -352,7 +352,8 @@ class ApiServerTest {
         assertThat(readHead(
                         send(createHead("GET", "/v1/shards", "Padding: " + "x".repeat(ApiLimits.MAX_HEADER_BYTES)))))
                 .startsWith("HTTP/1.1 431")
-                .contains("application/problem+json", "Session-Token");
+                .contains("application/problem+json")
+                .doesNotContain("Session-Token");
         assertThat(readHead(send(createHead("POST", BATCH_PATH, "Content-Length: -1"))))
                 .startsWith("HTTP/1.1 400");
         assertThat(readHead(send(createHead("OPTIONS", "*", "Accept: */*")))).startsWith("HTTP/1.1 404");

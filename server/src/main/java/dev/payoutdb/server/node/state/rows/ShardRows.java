@@ -93,6 +93,9 @@ public interface ShardRows {
     /** Ends a chunk. The caller must hold no mutable row. */
     void finishChunk(LogChunk chunk);
 
+    /** Returns the heap that the changes since the last write to the store take. */
+    long getDirtyBytes();
+
     /**
      * Calls {@code action} with the present row and the index of each of {@code idempotencyKeys}, in order. It is faster than single
      * lookups. Later changes may miss a row that is kept beyond its call, and the caller must hold no other mutable row.

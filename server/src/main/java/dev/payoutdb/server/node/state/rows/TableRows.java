@@ -171,6 +171,11 @@ public final class TableRows implements ShardRows {
         state.getListeners().forEach(listener -> listener.onChunkApplied(chunk));
     }
 
+    @Override
+    public long getDirtyBytes() {
+        return state.tables.getDirtyBytes();
+    }
+
     private void packFinishedRows() {
         for (PayoutEvidence evidence : finishedPayouts) {
             state.tables.payouts.pack(evidence.getIdempotencyKey());

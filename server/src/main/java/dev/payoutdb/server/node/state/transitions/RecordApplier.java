@@ -87,7 +87,7 @@ public final class RecordApplier {
         }
         long position = chunk.getFirstPosition();
         long resumedPosition = findResumedPosition(chunk);
-        long dirtyBytesLimit = state.tables.getDirtyBytes() + MAX_PART_DIRTY_BYTES;
+        long dirtyBytesLimit = rows.getDirtyBytes() + MAX_PART_DIRTY_BYTES;
         List<PayoutRow> newPayouts = parsed.newPayouts();
         int payoutIndex = 0;
         for (ParsedChunk.Entry entry : parsed.entries()) {
@@ -96,7 +96,7 @@ public final class RecordApplier {
                 position++;
                 continue;
             }
-            if (isSweepOrAdoption(entry) && state.tables.getDirtyBytes() >= dirtyBytesLimit) {
+            if (isSweepOrAdoption(entry) && rows.getDirtyBytes() >= dirtyBytesLimit) {
                 header.setPartlyApplied(Protos.getLastPoint(chunk).toBuilder().setPosition(position - 1));
                 return false;
             }

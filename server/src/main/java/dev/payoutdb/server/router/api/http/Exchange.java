@@ -436,10 +436,12 @@ public final class Exchange {
     private HttpServerResponse prepareResponse(int status, CharSequence contentType) {
         checkState(!replying, "The exchange already has a reply");
         replying = true;
-        HttpServerResponse response = request.response()
-                .setStatusCode(status)
-                .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
-                .putHeader(SESSION_TOKEN, undecodedToken == null ? token.encode() : undecodedToken);
+        HttpServerResponse response =
+                request.response().setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
+        // The token of a request whose headers were not read is unknown, and an empty one would replace it.
+        if (request.decoderResult().isSuccess()) {
+            response.putHeader(SESSION_TOKEN, undecodedToken == null ? token.encode() : undecodedToken);
+        }
         String requestId = request.getHeader(REQUEST_ID);
         if (requestId != null) {
             response.putHeader(REPLY_TO, requestId);
