@@ -5,6 +5,9 @@ package dev.payoutdb.core.version;
  * one upgrade, and {@code ArchitectureTest} makes the next release delete it. See docs/contributing.md.
  */
 public enum VersionGate {
+    /** Every primary indexes its payment claims by key, so those of the previous release need to be added only once more. */
+    PAYMENT_INDEX(7),
+
     /** Every primary indexes its claims by account, so those of the previous release need to be added only once more. */
     ACCOUNT_INDEX(7),
 

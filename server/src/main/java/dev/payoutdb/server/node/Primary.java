@@ -169,9 +169,7 @@ final class Primary implements NodeRole, WitnessRetention {
         writes.setPaymentCheck(
                 payFiles::hasAllPaymentClaims, payFiles::isClaimedByOther, payFiles::findRefusalWithoutRun);
         payFiles.setReceiptForwarder(reconciler.getUnprefixedReceipts()::forwardFindings);
-        reconciler
-                .getUnprefixedReceipts()
-                .setPaymentClaims(payFiles::hasPaymentClaims, payFiles::listClaimingEmployers);
+        reconciler.getUnprefixedReceipts().setPaymentClaims(payFiles::hasPaymentClaims, payFiles::listClaimedAccounts);
         wages = new WageServer(context, scope, commitLog, writes);
         holdFollower = new HoldFollower(context, scope, commitLog, switchover::isDraining, payRuns::handleRequest);
         actions = new OperatorActions(state, commitLog, outageGuard::confirmNoDeliveries);

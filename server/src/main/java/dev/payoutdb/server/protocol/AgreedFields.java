@@ -1,7 +1,5 @@
 package dev.payoutdb.server.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
@@ -11,8 +9,6 @@ import dev.payoutdb.core.topology.ProcessSpec;
 import dev.payoutdb.core.topology.ProviderSpec;
 import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.core.topology.Topology;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -176,13 +172,13 @@ public final class AgreedFields {
 
     private static String formatList(Stream<String> items) {
         return LIST_FORMAT.formatted(
-                items.map(item -> URLEncoder.encode(item, UTF_8)).collect(Collectors.joining(" ")));
+                items.map(item -> item.replace("%", "%25").replace(" ", "%20")).collect(Collectors.joining(" ")));
     }
 
     private static List<String> parseList(String value) {
         return WORD_SPLITTER
                 .splitToStream(value.substring(1, value.length() - 1))
-                .map(item -> URLDecoder.decode(item, UTF_8))
+                .map(item -> item.replace("%20", " ").replace("%25", "%"))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package dev.payoutdb.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.PayoutRequest;
 import dev.payoutdb.core.proto.PayoutState;
@@ -11,6 +12,7 @@ import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.gateway.BankProvider;
 import dev.payoutdb.simulation.cluster.ClusterConfig;
 import dev.payoutdb.simulation.cluster.ShardBackup;
+import dev.payoutdb.simulation.external.SimulatedBank;
 import dev.payoutdb.simulation.workload.PayFileClient;
 import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An earlier system or an operator pays an employer's wages under the employer's own keys and account IDs. */
 class UnprefixedReceiptTest extends PayFileScenario {
@@ -204,5 +207,66 @@ class UnprefixedReceiptTest extends PayFileScenario {
         cluster.runFor(TIMEOUT_MS);
 
         assertNoneSent(PayoutState.PAID, false);
+    }
+
+    private static List<Wage> createOtherWorkers() {
+        return WAGES.stream()
+                .map(wage -> new Wage(wage.accountId(), "", wage.amountMinor(), wage.accountNumber() + "999"))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void letsAMaskedReceiptPayAtMostOneEmployersWage(boolean showsSuffix) {
+        startCluster();
+        setOutboxesPaused(true);
+        runClient(createClient(EMPLOYER, WAGES));
+        runClient(createClient("bolt", createOtherWorkers()));
+
+        addForeignReceipts(request -> showsSuffix
+                ? SimulatedBank.maskAccountNumber(request)
+                : MaskedNumbers.replaceNumbers(request, MaskedNumbers.HIDDEN_NUMBER, MaskedNumbers.HIDDEN_NUMBER));
+        setOutboxesPaused(false);
+        cluster.runFor(TIMEOUT_MS);
+
+        assertNoneSent(showsSuffix ? PayoutState.PAID : PayoutState.UNCERTAIN, !showsSuffix);
+        for (PayoutRequest request : listRequests("bolt")) {
+            assertThat(bank.findReceipt(request.getIdempotencyKey()) != null).isEqualTo(showsSuffix);
+            assertThat(readPayout(request.getIdempotencyKey()).getConflictOpen())
+                    .isEqualTo(!showsSuffix);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAYOUT_FIRST, false", "PAYOUT_FIRST, true", "ADMISSION_FIRST, false", "ADMISSION_FIRST, true"})
+    void stopsAPayoutWhoseReceiptHasAnotherAccountOrIsUnreadable(Order order, boolean isUnreadable) {
+        startCluster();
+
+        payTwice(order, request -> {
+            if (isUnreadable) {
+                bank.invalidateReceipt(request.getIdempotencyKey());
+                return request;
+            }
+            return request.toBuilder().setAccountId("1234").build();
+        });
+
+        assertNoneSent(PayoutState.UNCERTAIN, true);
+    }
+
+    @Test
+    void refusesTheRerunOfMaskedReceiptsThatARestoreHasRebuiltForDefault() {
+        startCluster();
+        bank.maskAccountNumbers();
+        cluster.runFor(3_000);
+        List<ShardBackup> backups = cluster.getShards().stream()
+                .map(shard -> ShardBackup.create(cluster.getNodes(shard).getLast()))
+                .toList();
+        runClient(createClient(Employers.DEFAULT, WAGES));
+        cluster.runFor(OBSERVATION_MS);
+        restoreCluster(backups);
+        cluster.runFor(OBSERVATION_MS);
+
+        assertThat(runClient(createClient(EMPLOYER, WAGES)).countCommittedRows())
+                .isZero();
     }
 }

@@ -102,9 +102,9 @@ public final class PayFileService {
         return paymentClaims.hasClaims();
     }
 
-    /** Returns the employers other than default whose wage the bank may have paid as {@code echo}, which has no employer's prefix. */
-    public List<String> listClaimingEmployers(PayoutRequest echo) {
-        return paymentClaims.listEmployers(echo);
+    /** Returns the employers' stored accounts whose wage the bank may have paid as {@code echo}, which has no prefix. */
+    public List<String> listClaimedAccounts(PayoutRequest echo, boolean includesOtherAccounts) {
+        return paymentClaims.listAccounts(echo, includesOtherAccounts);
     }
 
     /** {@code forwarder} gets the stored keys of each request's claims, and must finish before the reply. */
@@ -119,6 +119,7 @@ public final class PayFileService {
         rows.queueTask(1, defaultRules::resumeAnnouncement);
         rows.queueTask(1, () -> AccountIndexBackfill.start(homes));
         new FileExpiry(homes, scope).start();
+        new PaymentIndexBackfill(homes, scope).start();
         homes.holds.start();
     }
 

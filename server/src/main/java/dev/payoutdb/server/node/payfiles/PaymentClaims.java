@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.payoutdb.core.Protos;
 import dev.payoutdb.core.payout.Employers;
+import dev.payoutdb.core.payout.MaskedNumbers;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.KeyClaim;
 import dev.payoutdb.core.proto.PayFileReply;
@@ -70,15 +71,20 @@ final class PaymentClaims {
         this.receiptForwarder = receiptForwarder;
     }
 
-    /** Returns the employers other than default whose wage the bank may have paid as {@code echo}, which has no employer's prefix. */
-    List<String> listEmployers(PayoutRequest echo) {
+    /** Returns the employers' stored accounts whose wage the bank may have paid as {@code echo}, which has no prefix. */
+    List<String> listAccounts(PayoutRequest echo, boolean includesOtherAccounts) {
+        if (includesOtherAccounts) {
+            return paymentIndex.listOtherAccounts(echo);
+        }
         ByteString owner = rows.getAppliedRow(createKey(WageClaims.create(echo, "")));
         if (!owner.isEmpty()) {
-            return owner.equals(DEFAULT_OWNER) ? List.of() : List.of(owner.toStringUtf8());
+            return owner.equals(DEFAULT_OWNER)
+                    ? List.of()
+                    : List.of(Employers.toStoredId(owner.toStringUtf8(), echo.getAccountId()));
         }
         return Stream.of(echo.getIdempotencyKey(), echo.getReplaces())
                 .filter(key -> !key.isEmpty())
-                .flatMap(key -> paymentIndex.listEmployers(key, echo).stream())
+                .flatMap(key -> paymentIndex.listAccounts(key, echo).stream())
                 .distinct()
                 .toList();
     }
@@ -170,6 +176,9 @@ final class PaymentClaims {
                             reply.addConflictIndexes(index);
                         } else if (!isCheck && isReservation) {
                             defaultRules.reserveKey(payment);
+                        } else if (request.getAreStopped()) {
+                            // Release 0.7.0 may have stored the claim, without its index row.
+                            paymentIndex.addPayment(payment);
                         }
                     }
                     forwardReceipts(isCheck ? List.of() : payments, () -> onCommitted.accept(reply.build()));
@@ -237,10 +246,16 @@ final class PaymentClaims {
                 && payout.getEvidence().getAccountId().equals(Employers.toLocalId(payment.getAccountId()))
                 && payout.getEvidence().getAmountMinor() == payment.getAmountMinor()
                 && payout.getEvidence().getCurrency().equalsIgnoreCase(payment.getCurrency())
-                && (payout.getBody().isEmpty()
-                        || WageClaims.create(Protos.parse(PayoutRequest.parser(), payout.getBody()), "")
-                                .getDestinationHash()
-                                .equals(payment.getDestinationHash()));
+                && (payout.getBody().isEmpty() || mayHaveDestination(payout.getBody(), payment));
+    }
+
+    /** A payout that was rebuilt from its receipt may have masked bank numbers. */
+    private static boolean mayHaveDestination(ByteString body, WageClaim payment) {
+        PayoutRequest request = Protos.parse(PayoutRequest.parser(), body);
+        WageClaim stored = WageClaims.create(request, "");
+        return MaskedNumbers.isMasked(request.getDestination())
+                ? PaymentIndex.maySharePayee(payment, stored)
+                : stored.getDestinationHash().equals(payment.getDestinationHash());
     }
 
     /** The hash is stored, so its input must never change. */

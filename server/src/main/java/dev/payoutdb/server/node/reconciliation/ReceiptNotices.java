@@ -82,6 +82,17 @@ final class ReceiptNotices {
         new Delivery(_ -> true, onDelivered).start(notices);
     }
 
+    /** Runs {@code onSearched} once each other shard has searched its payment claims for the keys of {@code receipts}. */
+    void broadcastUnclaimed(List<Receipt> receipts, Runnable onSearched) {
+        new Delivery(_ -> true, onSearched)
+                .start(Lists.partition(receipts, MAX_RECEIPTS_PER_NOTICE).stream()
+                        .map(part -> ReceiptNotice.newBuilder()
+                                .addAllUnclaimedReceipts(part)
+                                .build())
+                        .flatMap(notice -> createBroadcast(() -> notice).stream())
+                        .toList());
+    }
+
     /**
      * Applies those of {@code searched} to which a search has added their keys, and then tells the shard that raises the alarm for
      * returns without a key. Nothing waits for that shard: if the notice is lost, an operator accepts the alarm.

@@ -180,8 +180,10 @@ public final class Reconciler implements StateListener {
 
     public void receiveNotice(String peer, Envelope request) {
         boolean hasCoverage = logFollower.requestCoverage(request.getReceiptNotice());
-        notices.receiveNotice(
-                peer, request, () -> peerRollbacks.describeOwnCheck().setHasCoverage(hasCoverage));
+        unprefixedReceipts.forwardUnclaimed(
+                request.getReceiptNotice().getUnclaimedReceiptsList(),
+                () -> notices.receiveNotice(
+                        peer, request, () -> peerRollbacks.describeOwnCheck().setHasCoverage(hasCoverage)));
     }
 
     /** Reports the promotion, now that no batch of an older epoch can begin to be written, and runs the remaining phases. */

@@ -25,6 +25,12 @@ import java.util.stream.Stream;
  * the two finds the earlier. See journal/unprefixed-receipts.md.
  */
 public final class UnprefixedReceipts {
+    /** Searches this shard's applied payment claims. */
+    public interface ClaimSearch {
+        /** Returns the stored accounts whose wage {@code echo} may have paid: by its key and account, or by its key and content. */
+        List<String> listAccounts(PayoutRequest echo, boolean includesOtherAccounts);
+    }
+
     /** An entry of the bank's log, and what is known of its payment. The account is empty if it has no readable echo. */
     private record Entry(Receipt receipt, PayoutRequest echo) {
         static Entry fromReceipt(Receipt receipt) {
@@ -61,7 +67,7 @@ public final class UnprefixedReceipts {
     private final CommitLog commitLog;
     private final ReceiptNotices notices;
     private BooleanSupplier hasClaims = () -> false;
-    private Function<PayoutRequest, List<String>> listEmployers = _ -> List.of();
+    private ClaimSearch claims = (_, _) -> List.of();
 
     UnprefixedReceipts(ShardContext context, CommitLog commitLog, ReceiptNotices notices) {
         this.context = context;
@@ -70,13 +76,10 @@ public final class UnprefixedReceipts {
         this.notices = notices;
     }
 
-    /**
-     * @param hasClaims tells whether the log has any payment claim, even an unapplied one
-     * @param listEmployers returns the employers whose wage a receipt with this echo may pay
-     */
-    public void setPaymentClaims(BooleanSupplier hasClaims, Function<PayoutRequest, List<String>> listEmployers) {
+    /** {@code hasClaims} tells whether the log has any payment claim, even an unapplied one. */
+    public void setPaymentClaims(BooleanSupplier hasClaims, ClaimSearch claims) {
         this.hasClaims = hasClaims;
-        this.listEmployers = listEmployers;
+        this.claims = claims;
     }
 
     /** Returns those of {@code receipts} that may concern an employer's payout, because no payout of default explains them. */
@@ -100,8 +103,44 @@ public final class UnprefixedReceipts {
                 || !(hasClaims.getAsBoolean() || entries.stream().anyMatch(UnprefixedReceipts::namesEmployer))) {
             onForwarded.run();
         } else {
-            commitLog.awaitAllApplied(() -> deliverEntries(entries.stream(), onForwarded));
+            commitLog.awaitAllApplied(() -> {
+                List<Receipt> unclaimed = entries.stream()
+                        .filter(this::isUnclaimed)
+                        .map(Entry::receipt)
+                        .toList();
+                deliverEntries(
+                        entries.stream(),
+                        this::listStoredAccounts,
+                        () -> forwardUnclaimed(unclaimed, () -> notices.broadcastUnclaimed(unclaimed, onForwarded)));
+            });
         }
+    }
+
+    /** Returns whether {@code entry} may be an arrival whose wage has another account, and so a claim on any shard. */
+    private boolean isUnclaimed(Entry entry) {
+        String key = entry.receipt().getIdempotencyKey();
+        if (state.findPayoutView(key) != null || state.getUnexplainedReceipts().belongsToOtherSystem(key)) {
+            return false;
+        }
+        if (entry.isPayment()) {
+            return !namesEmployer(entry) && listStoredAccounts(entry).isEmpty();
+        }
+        // Every shard gets an unreadable entry. Only that of its key knows that no account has this key.
+        return entry.receipt().getReturnedReceiptId().isEmpty()
+                && context.getTopology().getShardMap().getClaimShard(key) == context.shard()
+                && "".equals(state.findClaim(key));
+    }
+
+    /** Stops the payouts that this shard's claims connect with {@code receipts} by their keys. None of them matches its receipt. */
+    void forwardUnclaimed(List<Receipt> receipts, Runnable onForwarded) {
+        deliverEntries(
+                receipts.stream().map(Entry::fromReceipt),
+                entry -> claims.listAccounts(
+                        entry.echo().toBuilder()
+                                .setIdempotencyKey(entry.receipt().getIdempotencyKey())
+                                .build(),
+                        true),
+                onForwarded);
     }
 
     /** As {@link #forwardReceipts}, for the stored receipts of {@code claimedKeys}, which are stored IDs whose claims are applied. */
@@ -109,7 +148,10 @@ public final class UnprefixedReceipts {
         if (state.getUnexplainedReceipts().getState().getRowCount() == 0) {
             onForwarded.run();
         } else {
-            deliverEntries(claimedKeys.stream().flatMap(key -> listFindings(Employers.toLocalId(key))), onForwarded);
+            deliverEntries(
+                    claimedKeys.stream().flatMap(key -> listFindings(Employers.toLocalId(key))),
+                    this::listStoredAccounts,
+                    onForwarded);
         }
     }
 
@@ -125,13 +167,24 @@ public final class UnprefixedReceipts {
                 .map(Entry::fromFinding);
     }
 
-    private void deliverEntries(Stream<Entry> entries, Runnable onDelivered) {
+    private void deliverEntries(
+            Stream<Entry> entries, Function<Entry, List<String>> listAccounts, Runnable onDelivered) {
         Map<Integer, List<Receipt>> receiptsByShard = new TreeMap<>();
-        entries.forEach(entry -> listStoredAccounts(entry)
-                .forEach(accountId -> receiptsByShard
+        entries.forEach(entry -> {
+            List<String> accountIds = listAccounts.apply(entry);
+            for (String accountId : accountIds) {
+                Receipt copy = addPrefix(entry, Employers.parseEmployer(accountId));
+                // One payment has paid at most one of several wages. Without its mask it matches none, so an operator
+                // decides.
+                receiptsByShard
                         .computeIfAbsent(
                                 context.getTopology().getShardMap().getAccountShard(accountId), _ -> new ArrayList<>())
-                        .add(addPrefix(entry, Employers.parseEmployer(accountId)))));
+                        .add(
+                                accountIds.size() > 1
+                                        ? copy.toBuilder().clearMaskedEcho().build()
+                                        : copy);
+            }
+        });
         notices.deliverReceipts(receiptsByShard, onDelivered);
     }
 
@@ -158,9 +211,7 @@ public final class UnprefixedReceipts {
                 .filter(payment -> !payment.echo().getAccountId().isEmpty())
                 .flatMap(payment -> namesEmployer(payment)
                         ? Stream.of(payment.echo().getAccountId())
-                        : listEmployers.apply(payment.echo()).stream()
-                                .map(employer -> Employers.toStoredId(
-                                        employer, payment.echo().getAccountId())))
+                        : claims.listAccounts(payment.echo(), false).stream())
                 .distinct()
                 .toList();
     }
