@@ -301,6 +301,13 @@ final class ClientRead {
         }
         replyToken = replyToken.advance(
                 shard, new Epoch(epoch, result.getVersionEpochId()), version, result.getOriginFingerprint());
+        if (result.hasShownAt()) {
+            replyToken = replyToken.advance(
+                    shard,
+                    Epoch.of(result.getShownAt()),
+                    result.getShownAt().getPosition(),
+                    result.getOriginFingerprint());
+        }
     }
 
     private static <T> Result<T> createNotFound(String message) {

@@ -103,7 +103,7 @@ class HomeSessionTest extends HoldScenario {
         cluster.runFor(2_000);
 
         Session session = createSession();
-        for (int index = 0; index < READ_COUNT; index++) {
+        for (int index = 0; index < 2 * READ_COUNT; index++) {
             assertThat(readInSession(session, index < READ_COUNT ? ZERO_BUDGET : OptionalLong.empty())
                             .getShardActionsList())
                     .doesNotContain(PayoutAction.REISSUE);

@@ -96,6 +96,15 @@ final class ScriptedApi implements AutoCloseable, Network {
         return sendRequest(path, HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(body)));
     }
 
+    HttpResponse<String> postAction(String path, String body, String actionId)
+            throws IOException, InterruptedException {
+        return sendRequest(
+                path,
+                HttpRequest.newBuilder()
+                        .header("Payoutdb-Action-Id", actionId)
+                        .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
     InputStream openStream(String path) throws IOException, InterruptedException {
         return client.send(buildRequest(path, HttpRequest.newBuilder()), HttpResponse.BodyHandlers.ofInputStream())
                 .body();

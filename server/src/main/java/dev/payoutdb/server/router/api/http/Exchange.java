@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.hash.Hashing;
 import dev.payoutdb.core.json.PayoutJson;
 import dev.payoutdb.core.payout.InvalidPayoutException;
 import dev.payoutdb.core.proto.StoredPayout;
@@ -128,6 +129,16 @@ public final class Exchange {
 
     public EmployerScope getScope() {
         return scope;
+    }
+
+    /** Returns a hash of the path and of the ID that the client sends with all attempts of one action, or 0 if it sends none. */
+    public long getActionId() {
+        String actionId = request.getHeader("Payoutdb-Action-Id");
+        return actionId == null
+                ? 0
+                : Hashing.farmHashFingerprint64()
+                        .hashUnencodedChars(request.path() + ' ' + actionId)
+                        .asLong();
     }
 
     public Query getQuery() {

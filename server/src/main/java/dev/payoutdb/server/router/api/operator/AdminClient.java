@@ -141,7 +141,15 @@ public final class AdminClient {
 
     /** Commits {@code action}, and fails unless it succeeds. */
     Future<AdminResult> performAction(Exchange exchange, int shard, OperatorAction action) {
-        return performActions(exchange, shard, OperatorActionList.newBuilder().addActions(action))
+        return performActions(
+                        exchange,
+                        shard,
+                        OperatorActionList.newBuilder()
+                                .addActions(action)
+                                .setActionId(
+                                        action.hasSetPrimaryPinned() || action.hasDeclareOtherSystems()
+                                                ? exchange.getActionId()
+                                                : 0))
                 .map(results -> requireOk(results.getFirst()));
     }
 

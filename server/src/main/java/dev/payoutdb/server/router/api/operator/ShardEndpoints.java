@@ -86,6 +86,7 @@ public final class ShardEndpoints {
                     .build();
             OperatorActionList.Builder actions = OperatorActionList.newBuilder()
                     .addActions(action)
+                    .setActionId(paused ? exchange.getActionId() : 0)
                     .setExpectedPauseVersion(
                             paused
                                     ? 0
