@@ -79,6 +79,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [A bank that settles later](later-settlement.md)
 - [Paying by ACH file](file-rail.md)
 - [The reports of an ACH bank](bank-reports.md)
+- [Where an ACH file goes](file-destinations.md)
 - [Reading the bank's log at ten times the load](scan-fingerprints.md)
 - [Reading the bank's log faster than its cursors allow](log-read-ahead.md)
 - [The audit reads through the adapter](audit-through-adapter.md)
