@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -49,13 +50,18 @@ final class BankProof {
     /** How long the result of a read waits for a proof to begin. */
     private static final long READ_TIMEOUT_MS = 10_000;
 
+    /** With a scarce quota, this many pages of the log share a proof, unless the first has waited for the delay. */
+    private static final int PAGES_PER_PROOF = 6;
+
+    private static final long MAX_PAGE_PROOF_DELAY_MS = 4_000;
+
     /** Outlasts the longest retry delay, so that a server without lookups stays unready, and yet no key blocks a bank for good. */
     private static final long TRIAL_KEYS_TIMEOUT_MS = 60_000;
 
     private record StatedIdentity(BankIdentity identity, long statedAtMs) {}
 
     /** {@code onResult} gets the failure of the proof, or nothing. */
-    private record Waiter(Consumer<Optional<String>> onResult, long sinceMs) {}
+    private record Waiter(Consumer<Optional<String>> onResult, long sinceMs, boolean mayShare) {}
 
     /** One probe, and what it must prove. */
     private record Attempt(
@@ -76,6 +82,8 @@ final class BankProof {
     private boolean isMismatch;
     private boolean coversAllIdentities;
     private long provenAtMs;
+    private long probeSentAtMs;
+    private OptionalLong provenSinceMs = OptionalLong.empty();
     private long lastSubmissionAtMs = Long.MIN_VALUE;
     private long nextAttemptAtMs = Long.MIN_VALUE;
     private long attemptCount;
@@ -152,6 +160,11 @@ final class BankProof {
                         .addAllAnchors(anchors.getAnchors())
                         .build())
                 : Optional.empty();
+    }
+
+    /** Returns when the last probe that has passed was sent. */
+    OptionalLong findProofSentAtMs() {
+        return provenSinceMs;
     }
 
     long getAttemptCount() {
@@ -240,12 +253,12 @@ final class BankProof {
         return mismatch;
     }
 
-    /** Calls {@code onResult} after a proof that begins later than this call, or at once if no shard has an anchor. */
-    void awaitNextProof(Consumer<Optional<String>> onResult) {
+    /** Calls {@code onResult} after a proof that begins later than this call, or at once if no shard has an anchor. With {@code mayShare}, further pages follow. */
+    void awaitNextProof(boolean mayShare, Consumer<Optional<String>> onResult) {
         if (streamIdentities().allMatch(identity -> identity.getAnchorsCount() == 0)) {
             onResult.accept(Optional.empty());
         } else {
-            waiters.add(new Waiter(onResult, getNowMs()));
+            waiters.add(new Waiter(onResult, getNowMs(), mayShare));
             sendProbeIfDue(List::of);
         }
     }
@@ -265,7 +278,7 @@ final class BankProof {
         List<String> batchKeys = permitsSubmission() ? List.of() : waitingKeys.get();
         boolean isDue = isRequested
                 || !failure.isEmpty()
-                || !waiters.isEmpty()
+                || hasDueWaiter(nowMs)
                 || !batchKeys.isEmpty()
                 || anchors.hasDueCandidates(nowMs)
                 || nowMs - provenAtMs >= (hasSubmitted ? getRenewalIntervalMs() : IDLE_INTERVAL_MS);
@@ -275,6 +288,14 @@ final class BankProof {
                 && (!failure.isEmpty() || nowMs - waiters.getFirst().sinceMs() >= READ_TIMEOUT_MS)) {
             takeWaiters().forEach(waiter -> waiter.onResult().accept(Optional.of("No probe could be sent")));
         }
+    }
+
+    private boolean hasDueWaiter(long nowMs) {
+        return waiters.size() >= PAGES_PER_PROOF
+                || waiters.stream()
+                        .anyMatch(waiter -> !waiter.mayShare()
+                                || !limiter.isQuotaScarce()
+                                || nowMs - waiter.sinceMs() >= MAX_PAGE_PROOF_DELAY_MS);
     }
 
     private List<Waiter> takeWaiters() {
@@ -307,6 +328,7 @@ final class BankProof {
         }
         Attempt attempt = new Attempt(streamIdentities().collect(Collectors.toSet()), lookedUp, keys, takeWaiters());
         attemptCount++;
+        probeSentAtMs = nowMs;
         isRenewing = permitsSubmission();
         isRunning = true;
         isRequested = false;
@@ -366,6 +388,7 @@ final class BankProof {
         provenIdentities = attempt.identities();
         provenAccountId = adapter.findBankAccountId().orElse("");
         provenAtMs = getNowMs();
+        provenSinceMs = OptionalLong.of(probeSentAtMs);
         failure = "";
         isMismatch = false;
         backoff.resetDelay();

@@ -165,7 +165,7 @@ final class LogReadAhead {
         lastRequestedMark = mark;
         limiter.takePermit();
         provider.readReceiptLogAfter(mark.getReceiptId(), page -> read.page = page, result -> {
-            limiter.recordLogResult(result);
+            limiter.recordLogResult(result, false);
             if (!(result instanceof ReadResult.Page)) {
                 reads.remove(read);
             }

@@ -97,7 +97,7 @@ final class ProvenBankProvider implements BankProvider {
     public void lookUpReceipts(List<String> idempotencyKeys, Consumer<ReadResult> onResult) {
         ProvenRead read = new ProvenRead(onResult);
         adapter.lookUpReceipts(idempotencyKeys, result -> read.setResult(checkRead(result)));
-        proof.awaitNextProof(read::setProofFailure);
+        proof.awaitNextProof(false, read::setProofFailure);
     }
 
     @Override
@@ -151,13 +151,15 @@ final class ProvenBankProvider implements BankProvider {
                 result instanceof ReadResult.Page page && !page.nextCursor().isEmpty()
                         ? new ReadResult.Page(List.of(), page.nextCursor())
                         : result;
-        proof.awaitNextProof(failure -> {
-            if (failure.isEmpty() && retained instanceof ReadResult.Page page) {
-                lastProvenPage = digest;
-                proof.offerAnchors(page.receipts());
-            }
-            onResult.accept(failure.<ReadResult>map(ReadResult.Failed::new).orElse(retained));
-        });
+        proof.awaitNextProof(
+                result instanceof ReadResult.Page shared && !shared.nextCursor().isEmpty(), failure -> {
+                    if (failure.isEmpty() && retained instanceof ReadResult.Page page) {
+                        lastProvenPage = digest;
+                        proof.offerAnchors(page.receipts());
+                    }
+                    onResult.accept(
+                            failure.<ReadResult>map(ReadResult.Failed::new).orElse(retained));
+                });
     }
 
     private ReadResult checkRead(ReadResult result) {

@@ -17,6 +17,9 @@ final class ProviderChannel {
 
     private static final int SUBMISSIONS_PER_SCAN_PAGE = 19;
 
+    /** While a read that sending waits for is throttled, lookups get one permit in this time. */
+    private static final long THROTTLED_LOOKUP_INTERVAL_MS = 2_500;
+
     private final String providerId;
     private final Environment environment;
     private final BankProvider adapter;
@@ -32,6 +35,7 @@ final class ProviderChannel {
     private final GatewayHealth health;
     private final SaturationDetector saturation;
     private long chargedProbeCount;
+    private long lookupSentAtMs = Long.MIN_VALUE;
     private long submissionsSinceLookup;
     private long submissionsSinceScanPage;
 
@@ -84,6 +88,7 @@ final class ProviderChannel {
         availability.findDurationMs(nowMs).ifPresent(statement::setDurationMs);
         statement.setHasFailed(
                 !statement.hasDurationMs() && (proof.hasFailed() || limiter.isPaused() || !adapter.isReady()));
+        proof.findProofSentAtMs().ifPresent(sentAtMs -> statement.setProofAgeMs(nowMs - sentAtMs));
         adapter.findReceiptLagBoundMs().ifPresent(statement::setReceiptLagBoundMs);
         return statement.build();
     }
@@ -192,16 +197,20 @@ final class ProviderChannel {
         chargedProbeCount = proof.getAttemptCount();
     }
 
-    /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. */
+    /** Spends the permits: urgent submissions first, then lookups, then scans, with a minimum share for each. With a scarce quota, a scan that sending waits for comes first. */
     private void sendRequests(long nowMs) {
         while (limiter.getWaitMs() == 0 && provider.isReady()) {
             boolean urgent = sender.isUrgent(nowMs);
             boolean hasScanRequest = scanner.hasRequest(nowMs);
-            boolean scanOverdue = hasScanRequest && submissionsSinceScanPage >= SUBMISSIONS_PER_SCAN_PAGE;
+            boolean isScanAwaited = scanner.hasThrottledRead();
+            boolean scanOverdue =
+                    hasScanRequest && submissionsSinceScanPage >= (isScanAwaited ? 1 : SUBMISSIONS_PER_SCAN_PAGE);
             if (!scanOverdue
                     && lookups.hasDueLookups(nowMs)
+                    && (!isScanAwaited || lookupSentAtMs <= nowMs - THROTTLED_LOOKUP_INTERVAL_MS)
                     && (!urgent || submissionsSinceLookup >= SUBMISSIONS_PER_LOOKUP)) {
                 submissionsSinceLookup = 0;
+                lookupSentAtMs = nowMs;
                 lookups.sendRequest();
             } else if (scanOverdue || (hasScanRequest && !urgent)) {
                 submissionsSinceScanPage = 0;

@@ -61,6 +61,9 @@ final class ReceiptLogScanner {
     /** The longest wait of one read for the scans behind it. */
     private static final long MAX_YIELD_MS = 1_000;
 
+    /** With a scarce quota, an awaited read is answered within this time, which is below the primary's timeout. */
+    private static final long THROTTLED_READ_TIMEOUT_MS = 10_000;
+
     private static final long MIN_RESTART_INTERVAL_MS = 2_000;
 
     private static final int MAX_WAITING_READS = 1_024;
@@ -73,7 +76,12 @@ final class ReceiptLogScanner {
             Consumer<ReceiptPage> onPage,
             long sequence,
             long minSequence,
-            long arrivedAtMs) {}
+            long arrivedAtMs) {
+        /** Sending waits for every scan that is not periodic. */
+        boolean isAwaited() {
+            return !read.getScan().getPeriodic();
+        }
+    }
 
     private record Progress(long offset, long updatedAtMs) {}
 
@@ -196,14 +204,23 @@ final class ReceiptLogScanner {
     void checkTimeouts(long nowMs) {
         readAhead.checkTimeouts(nowMs);
         continueFromReadAhead(nowMs);
-        if (fetches.isEmpty()) {
-            failReads(read -> nowMs - read.arrivedAtMs() >= ReceiptLookupQueue.QUEUE_TIMEOUT_MS);
-        }
+        failReads(read -> isThrottled(read)
+                ? nowMs - read.arrivedAtMs() >= THROTTLED_READ_TIMEOUT_MS
+                : fetches.isEmpty() && nowMs - read.arrivedAtMs() >= ReceiptLookupQueue.QUEUE_TIMEOUT_MS);
         progressByShard.values().removeIf(progress -> nowMs - progress.updatedAtMs() >= IDLE_TIMEOUT_MS);
-        if (progressByShard.isEmpty() && nowMs - lastServedAtMs >= IDLE_TIMEOUT_MS) {
+        if (progressByShard.isEmpty() && !hasThrottledRead() && nowMs - lastServedAtMs >= IDLE_TIMEOUT_MS) {
             cachedPages.clear();
             prefetchCursor = null;
         }
+    }
+
+    private boolean isThrottled(WaitingRead waiting) {
+        return waiting.isAwaited() && limiter.isQuotaScarce();
+    }
+
+    /** Returns whether a read that sending waits for competes for a scarce quota. */
+    boolean hasThrottledRead() {
+        return limiter.isQuotaScarce() && waitingReads.stream().anyMatch(WaitingRead::isAwaited);
     }
 
     boolean isIdle() {
@@ -229,7 +246,7 @@ final class ReceiptLogScanner {
     }
 
     private Optional<ReceiptMark> findNextMark(long nowMs) {
-        return limiter.isLogPaused() ? Optional.empty() : readAhead.findNextMark(nowMs);
+        return limiter.isLogPaused() || hasThrottledRead() ? Optional.empty() : readAhead.findNextMark(nowMs);
     }
 
     private void continueFromReadAhead(long nowMs) {
@@ -250,6 +267,9 @@ final class ReceiptLogScanner {
         if (!mayFetch() || limiter.isLogPaused() || (waitingReads.isEmpty() && prefetchCursor == null)) {
             return Optional.empty();
         }
+        if (hasThrottledRead()) {
+            return findThrottledFetch();
+        }
         long slowestOffset = progressByShard.values().stream()
                 .mapToLong(Progress::offset)
                 .min()
@@ -268,6 +288,31 @@ final class ReceiptLogScanner {
                 () -> Stream.concat(waitingReads.stream().map(WaitingRead::cursor), Stream.ofNullable(prefetchCursor))
                         .filter(cursor -> cursor.getOffset() <= maxOffset && needsFetch(cursor))
                         .min(Comparator.comparingLong(ReceiptLogCursor::getOffset)));
+    }
+
+    /** Serves only the awaited scan that is furthest behind, so that the others merge with it, and each page is read once. */
+    private Optional<ReceiptLogCursor> findThrottledFetch() {
+        ReceiptLogCursor cursor = waitingReads.stream()
+                .filter(WaitingRead::isAwaited)
+                .map(WaitingRead::cursor)
+                .min(Comparator.comparingLong(ReceiptLogCursor::getOffset))
+                .orElseThrow();
+        for (Fetch fetch : fetches) {
+            if (fetch.continuesScan(cursor)) {
+                if (fetch.page == null || fetch.page.isLast()) {
+                    return Optional.empty();
+                }
+                cursor = fetch.page.getEnd();
+            }
+        }
+        long offset = cursor.getOffset();
+        // A scan that was just served returns with its next read, and must not be overtaken meanwhile.
+        boolean awaitsSlowerScan = progressByShard.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().offset() < offset
+                        && waitingReads.stream().noneMatch(read -> read.shard() == entry.getKey()));
+        return awaitsSlowerScan && fetches.isEmpty()
+                ? Optional.empty()
+                : Optional.of(cursor).filter(this::needsFetch);
     }
 
     private boolean mayFetch() {
@@ -292,7 +337,7 @@ final class ReceiptLogScanner {
         prefetchCursor = fetch.predictedEnd == null ? prefetchCursor : fetch.predictedEnd;
         limiter.takePermit();
         provider.readReceiptLog(cursor.getProviderCursor(), page -> routePage(fetch, page, false), result -> {
-            limiter.recordLogResult(result);
+            limiter.recordLogResult(result, waitingReads.stream().anyMatch(WaitingRead::isAwaited));
             handleResult(fetch, result);
         });
     }
@@ -468,6 +513,7 @@ final class ReceiptLogScanner {
     private void servePages(WaitingRead waiting) {
         lastServedAtMs = environment.loop().monotonicMillis();
         ReceiptPage.Builder reply = ReceiptPage.newBuilder()
+                .setIsThrottled(isThrottled(waiting))
                 .setEchoesOrigins(provider.echoesOrigins())
                 .setHasChangingEntries(
                         provider.getCapabilities().receiptList() == BankCapabilities.ReceiptList.CHANGING);
@@ -510,7 +556,11 @@ final class ReceiptLogScanner {
     }
 
     private void failReads(Predicate<WaitingRead> condition) {
-        removeReads(condition).forEach(read -> read.onPage().accept(ReceiptLookupQueue.FAILED_PAGE));
+        removeReads(condition)
+                .forEach(read -> read.onPage()
+                        .accept(ReceiptLookupQueue.FAILED_PAGE.toBuilder()
+                                .setIsThrottled(isThrottled(read))
+                                .build()));
     }
 
     private List<WaitingRead> removeReads(Predicate<WaitingRead> condition) {

@@ -33,6 +33,12 @@ final class RequestLimiter {
     /** Without a further request, throttling is taken to have ended this long after its pause. */
     private static final long THROTTLING_TIMEOUT_MS = 15_000;
 
+    /** The quota counts as scarce for this long after a 429, unless the bank has asked for a longer pause. */
+    private static final long SCARCITY_MS = 10_000;
+
+    /** A read of the log that sending waits for is repeated after this time, unless the bank has asked for more. */
+    private static final long MAX_AWAITED_LOG_BACKOFF_MS = 1_000;
+
     private static final long RATE_WINDOW_MS = 1_000;
 
     /** The usage that other gateways see covers this time. */
@@ -54,6 +60,7 @@ final class RequestLimiter {
     private long nextDecreaseAtMs;
     private int consecutiveSignalCount;
     private long throttledSinceMs;
+    private long scarceUntilMs = Long.MIN_VALUE;
     /** Reads may have a quota of their own, so only an answered submission ends the throttling of submissions. */
     private boolean throttlesSubmissions;
 
@@ -138,6 +145,11 @@ final class RequestLimiter {
         return nowMs < pausedUntilMs;
     }
 
+    /** Returns whether the bank's quota limits the requests, but lets some through. */
+    boolean isQuotaScarce() {
+        return nowMs < scarceUntilMs && Math.max(pausedUntilMs, logPausedUntilMs) - nowMs < SCARCITY_MS;
+    }
+
     boolean isLogPaused() {
         return nowMs < logPausedUntilMs;
     }
@@ -162,10 +174,12 @@ final class RequestLimiter {
     }
 
     /** The log may have a quota of its own, so its throttling pauses no other request. See journal/bank-outages.md. */
-    void recordLogResult(ReadResult result) {
+    void recordLogResult(ReadResult result, boolean isAwaited) {
         if (result instanceof ReadResult.Throttled(long retryAfterMs)) {
-            logPausedUntilMs =
-                    nowMs + Math.clamp(retryAfterMs, logBackoff.increaseDelayMs(), BankProvider.MAX_RETRY_AFTER_MS);
+            long backoffMs =
+                    Math.min(logBackoff.increaseDelayMs(), isAwaited ? MAX_AWAITED_LOG_BACKOFF_MS : MAX_BACKOFF_MS);
+            logPausedUntilMs = nowMs + Math.clamp(retryAfterMs, backoffMs, BankProvider.MAX_RETRY_AFTER_MS);
+            scarceUntilMs = nowMs + SCARCITY_MS;
         } else {
             logBackoff.resetDelay();
             recordReadResult(result);
@@ -184,6 +198,7 @@ final class RequestLimiter {
     }
 
     private void recordThrottle(long retryAfterMs) {
+        scarceUntilMs = nowMs + SCARCITY_MS;
         pause(Math.clamp(retryAfterMs, 0, BankProvider.MAX_RETRY_AFTER_MS));
         if (nowMs >= nextDecreaseAtMs) {
             nextDecreaseAtMs = nowMs + DECREASE_INTERVAL_MS;

@@ -145,7 +145,9 @@ final class BankConnection implements BankProvider {
             bank.recordFalseRefusal();
             bank.acceptRequest(payouts, heldRefusal.holdMs(), _ -> {});
             replyAfter(2 * drawOneWayMs(), onResult, heldRefusal.reply());
-        } else if (random.drawChance(faults.throttleProbability()) || bank.throttlesSubmissions()) {
+        } else if (random.drawChance(faults.throttleProbability())
+                || bank.throttlesSubmissions()
+                || !bank.takeQuotaPermit()) {
             world.trace().countPath("bank.throttled");
             bank.refuseRequest(payouts, false);
             replyAfter(2 * drawOneWayMs(), onResult, new SubmitResult.Throttled(random.nextLong(2) * 200));
@@ -202,7 +204,7 @@ final class BankConnection implements BankProvider {
         } else if (!isReady() || world.random().drawChance(faults.lostReplyProbability())) {
             replyAfter(
                     world.random().drawLogUniform(1, REQUEST_TIMEOUT_MS), onResult, new ReadResult.Failed("timeout"));
-        } else if (world.random().drawChance(faults.throttleProbability())) {
+        } else if (world.random().drawChance(faults.throttleProbability()) || !bank.takeQuotaPermit()) {
             replyAfter(2 * drawOneWayMs(), onResult, new ReadResult.Throttled(0));
         } else {
             world.scheduler()

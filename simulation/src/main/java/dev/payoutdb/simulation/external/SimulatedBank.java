@@ -94,6 +94,12 @@ public final class SimulatedBank {
     private boolean holdsAnswers;
     private final List<Runnable> heldAnswers = new ArrayList<>();
     private boolean cutsSubmissions;
+
+    /** Requests a second, or 0 without a quota. */
+    private double quota;
+
+    private double quotaPermitCount;
+    private long quotaRefilledAtMs;
     /** By default, the {@code receipt_lag_bound_ms} of a simulated cluster. */
     private long lagBoundMs = 1_500;
 
@@ -532,6 +538,24 @@ public final class SimulatedBank {
         } else {
             answer.run();
         }
+    }
+
+    /** Answers the requests of all kinds and gateways beyond {@code requestsPerSecond} with 429, and states no rate. 0 ends that. */
+    public void setQuota(double requestsPerSecond) {
+        quota = requestsPerSecond;
+    }
+
+    boolean takeQuotaPermit() {
+        if (quota == 0) {
+            return true;
+        }
+        long nowMs = world.scheduler().getNowMs();
+        quotaPermitCount = Math.min(quota, quotaPermitCount + quota * (nowMs - quotaRefilledAtMs) / 1_000);
+        quotaRefilledAtMs = nowMs;
+        boolean isPermitted = quotaPermitCount >= 1;
+        quotaPermitCount -= isPermitted ? 1 : 0;
+        world.trace().countPath(isPermitted ? "bank.within-quota" : "bank.beyond-quota");
+        return isPermitted;
     }
 
     /** Cuts the connection of every submission before its first byte, and serves reads. */

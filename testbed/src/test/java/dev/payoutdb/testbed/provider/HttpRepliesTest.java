@@ -149,6 +149,22 @@ class HttpRepliesTest extends AdapterFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"", "Retry-After: 1\r\n"})
+    void continuesALookupAtItsThrottledPage(String headers) throws Exception {
+        bank.scriptedReplies.addAll(List.of(
+                formatReceipts("a", "", ", \"next_cursor\": \"c\""),
+                SocketBank.formatReply(429, headers, ""),
+                formatReceipts("b", "", "")));
+
+        assertThat(lookUpKeys())
+                .isInstanceOfSatisfying(
+                        ReadResult.Page.class,
+                        page -> assertThat(page.receipts())
+                                .extracting(Receipt::getIdempotencyKey)
+                                .containsExactly("a", "b"));
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void omitsMetadataAndStillMatchesTheReceipt(boolean normalizesPayouts) throws Exception {
         server.updateSettings("{\"normalizes_payouts\": %b}".formatted(normalizesPayouts));

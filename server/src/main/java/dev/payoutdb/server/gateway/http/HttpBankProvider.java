@@ -60,6 +60,12 @@ public final class HttpBankProvider implements BankProvider {
     private static final int REPLY_OVERHEAD_BYTES = 64 << 10;
 
     private static final int MAX_LOOKUP_PAGES = 1_000;
+
+    /** A lookup keeps its pages through 429s, until one page has been delayed for this long in all. */
+    private static final long MAX_PAGE_DELAY_MS = 15_000;
+
+    private static final long MIN_PAGE_DELAY_MS = 100;
+
     private static final long PROBE_TIMEOUT_MS = 3_000;
     private static final long LIMITS_INTERVAL_MS = 300_000;
     private static final int MAX_LIMITS_BYTES = 1 << 20;
@@ -292,7 +298,7 @@ public final class HttpBankProvider implements BankProvider {
             List<Receipt> receipts,
             Set<String> usedCursors,
             AdaptiveTimeout timeout) {
-        return client.sendLookup(keys, cursor, timeout, MAX_READ_BYTES, reply -> decodeReplyForKeys(reply, () -> keys))
+        return fetchLookupPage(keys, cursor, timeout, !cursor.isEmpty() || !receipts.isEmpty(), 0)
                 .compose(read -> {
                     if (!(read instanceof ReadResult.Page page)) {
                         return Future.succeededFuture(read);
@@ -309,6 +315,23 @@ public final class HttpBankProvider implements BankProvider {
                     }
                     return client.sendWithoutPermit(
                             () -> fetchLookup(keys, page.nextCursor(), receipts, usedCursors, timeout));
+                });
+    }
+
+    /** With {@code followsPage}, it repeats a throttled request, because the lookup would otherwise begin again, and never end. */
+    private Future<ReadResult> fetchLookupPage(
+            List<String> keys, String cursor, AdaptiveTimeout timeout, boolean followsPage, long totalDelayMs) {
+        return client.sendLookup(keys, cursor, timeout, MAX_READ_BYTES, reply -> decodeReplyForKeys(reply, () -> keys))
+                .compose(read -> {
+                    if (!followsPage || !(read instanceof ReadResult.Throttled(long retryAfterMs))) {
+                        return Future.succeededFuture(read);
+                    }
+                    long delayMs = Math.max(retryAfterMs, Math.max(MIN_PAGE_DELAY_MS, totalDelayMs / 2));
+                    return delayMs > MAX_PAGE_DELAY_MS - totalDelayMs
+                            ? Future.succeededFuture(read)
+                            : client.sendLater(
+                                    delayMs,
+                                    () -> fetchLookupPage(keys, cursor, timeout, true, totalDelayMs + delayMs));
                 });
     }
 

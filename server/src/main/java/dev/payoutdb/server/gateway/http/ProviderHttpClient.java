@@ -131,6 +131,11 @@ final class ProviderHttpClient {
         return waitForConnection(delayMs, MAX_CONNECTION_WAITS).compose(_ -> sendRequest.get());
     }
 
+    /** As {@link #sendWithoutPermit}, after {@code delayMs}, which is positive. */
+    <T> Future<T> sendLater(long delayMs, Supplier<Future<T>> sendRequest) {
+        return vertx.timer(delayMs).compose(_ -> sendWithoutPermit(sendRequest));
+    }
+
     /** The previous reply may have closed the last idle connection. */
     private Future<Void> waitForConnection(long delayMs, int remainingWaitCount) {
         Future<Void> delay = delayMs == 0 ? Future.succeededFuture() : vertx.timer(delayMs);

@@ -116,6 +116,9 @@ public final class OutageGuard {
     private long lastLongOutageAtMs = NEVER_MS;
     private long lastPullAtMs = NEVER_MS;
 
+    /** When the newest probe that has passed at any gateway was sent. */
+    private long provenAtMs = NEVER_MS;
+
     /** The end of a short run of lost requests, until this shard has read the log since. */
     private long ownReadAfterMs = NEVER_MS;
 
@@ -219,6 +222,9 @@ public final class OutageGuard {
             }
         } else {
             outages.recordUnavailability(context.getMonotonicMs(), getBounds());
+        }
+        if (availability.hasProofAgeMs()) {
+            provenAtMs = Math.max(provenAtMs, context.getMonotonicMs() - availability.getProofAgeMs());
         }
         outages.recordGatewayState(gateway, availability.hasDurationMs(), context.getMonotonicMs());
         failures.recordStatement(gateway, availability, context.getMonotonicMs());
@@ -342,6 +348,10 @@ public final class OutageGuard {
         return lastLongOutageAtMs >= timeMs || state.getHeader().getOutboxPaused();
     }
 
+    long getLagBoundMs() {
+        return getBounds().lagBoundMs();
+    }
+
     private BankOutages.Bounds getBounds() {
         return new BankOutages.Bounds(
                 context.getSetting(Setting.MIN_BANK_OUTAGE_MS),
@@ -389,8 +399,10 @@ public final class OutageGuard {
         }
         outagesReadAfterMs = readAfterMs;
         failures.findReportTimeMs().ifPresent(reportedAtMs -> {
-            // An answered read is of no use while no gateway can send.
-            if (lastPullAtMs - reportedAtMs >= REFUTATION_DELAY_MS && reads.requestOwnRead(reportedAtMs)) {
+            // An answered read is of no use while no gateway can send. A probe is one, and a throttled scan may take
+            // minutes.
+            if (lastPullAtMs - reportedAtMs >= REFUTATION_DELAY_MS
+                    && (provenAtMs > reportedAtMs || reads.requestOwnRead(reportedAtMs))) {
                 recordAnswer();
             }
         });

@@ -20,6 +20,11 @@ final class WithheldBatches {
     /** A batch that the gate has refused for this long returns to the outbox, so that it cannot block the others. */
     private static final long PERMIT_TIMEOUT_MS = 15_000;
 
+    /** A slower read has probably used up the bank's quota. A 429 for these payouts would cost another lag bound and read. */
+    private static final long SLOW_READ_MS = 5_000;
+
+    private static final long QUOTA_RECOVERY_MS = 3_000;
+
     private final ShardContext context;
     private final CommitLog commitLog;
     private final OutageGuard outageGuard;
@@ -30,7 +35,7 @@ final class WithheldBatches {
     /** When the newest batch became uncertain. */
     private long uncertainSinceMs = Long.MAX_VALUE;
 
-    private boolean isRead;
+    private long readyAtMs = Long.MAX_VALUE;
     private long refusedSinceMs = Long.MAX_VALUE;
 
     WithheldBatches(ShardContext context, CommitLog commitLog, OutageGuard outageGuard, SendGate gate) {
@@ -59,7 +64,7 @@ final class WithheldBatches {
         positions.add(position);
         uncertainSinceMs = Long.MAX_VALUE;
         refusedSinceMs = Long.MAX_VALUE;
-        isRead = false;
+        readyAtMs = Long.MAX_VALUE;
         commitLog.awaitApplied(appendOutcome(position, Disposition.OVERDUE), () -> {
             if (isWithheld(position) && positions.last() == position) {
                 uncertainSinceMs = context.getMonotonicMs();
@@ -69,11 +74,15 @@ final class WithheldBatches {
 
     /** Returns whether the state has every manual delivery of the payouts. Otherwise it starts a due read. */
     boolean isReady() {
-        isRead = !isEmpty()
-                && (isRead
-                        || (uncertainSinceMs != Long.MAX_VALUE
-                                && outageGuard.requestReadPastLagBound(uncertainSinceMs)));
-        return isRead;
+        if (isEmpty() || uncertainSinceMs == Long.MAX_VALUE) {
+            return false;
+        }
+        long nowMs = context.getMonotonicMs();
+        if (readyAtMs == Long.MAX_VALUE && outageGuard.requestReadPastLagBound(uncertainSinceMs)) {
+            long readMs = nowMs - uncertainSinceMs - outageGuard.getLagBoundMs();
+            readyAtMs = nowMs + (readMs >= SLOW_READ_MS ? QUOTA_RECOVERY_MS : 0);
+        }
+        return nowMs >= readyAtMs;
     }
 
     /**

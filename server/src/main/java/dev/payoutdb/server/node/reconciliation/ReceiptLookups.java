@@ -37,6 +37,9 @@ final class ReceiptLookups {
     private static final long MAX_PASS_INTERVAL_MS = 8_000;
     private static final long RESOLVED_PASS_INTERVAL_MS = 3_600_000;
 
+    /** While a scan that sending waits for is throttled, a shard makes one lookup in this time. */
+    private static final long THROTTLED_LOOKUP_INTERVAL_MS = 60_000;
+
     private final ShardContext context;
     private final Scope scope;
     private final ResendProofs resendProofs;
@@ -48,6 +51,7 @@ final class ReceiptLookups {
     private long passIntervalMs = MIN_PASS_INTERVAL_MS;
     private long lastPassAtMs = ShardContext.NEVER_MS;
     private long lastResolvedPassAtMs = ShardContext.NEVER_MS;
+    private long lastLookupAtMs = ShardContext.NEVER_MS;
     private long lastUncertainCount;
     private boolean backgroundPassRunning;
     private boolean hasCompletedPass;
@@ -130,6 +134,12 @@ final class ReceiptLookups {
             onFinished.accept(failedProviders.isEmpty());
             return;
         }
+        if (yieldsToScan()) {
+            scope.schedule(
+                    CHECK_INTERVAL_MS,
+                    () -> continuePass(indexes, isSelected, afterPosition, failedProviders, onFinished));
+            return;
+        }
         List<IndexEntry> entries = indexes.getFirst().apply(afterPosition);
         if (entries.isEmpty()) {
             indexes.removeFirst();
@@ -156,6 +166,13 @@ final class ReceiptLookups {
                 }
             });
         }
+    }
+
+    /** Sending also waits for a ledger's lookups. */
+    private boolean yieldsToScan() {
+        return reader.isScanThrottled()
+                && state.getLedgers().areAllSignedOff()
+                && context.getMonotonicMs() - lastLookupAtMs < THROTTLED_LOOKUP_INTERVAL_MS;
     }
 
     private SequencedMap<String, List<StoredPayout>> groupByProvider(
@@ -214,6 +231,7 @@ final class ReceiptLookups {
     }
 
     private void lookUp(String provider, List<StoredPayout> payouts, Consumer<Boolean> onFinished) {
+        lastLookupAtMs = context.getMonotonicMs();
         KeyList.Builder keys = KeyList.newBuilder();
         payouts.forEach(payout -> keys.addIdempotencyKeys(payout.getEvidence().getIdempotencyKey()));
         List<StoredPayout> pastBound = resendProofs.selectCandidates(provider, payouts);

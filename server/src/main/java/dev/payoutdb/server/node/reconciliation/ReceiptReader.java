@@ -22,6 +22,7 @@ import dev.payoutdb.server.protocol.Scope;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -40,6 +41,15 @@ final class ReceiptReader {
 
     /** After this long without a failed read, a shard returns to the first gateway, which the other shards use. */
     private static final long GATEWAY_RESET_DELAY_MS = 2_000;
+
+    /** A scan stays at a throttled gateway for this many further answers without a page. */
+    private static final int MAX_THROTTLED_RETRIES = 12;
+
+    private static final long PERIODIC_SCAN_DELAY_MS = 8_000;
+    private static final long THROTTLED_GATEWAY_MS = 60_000;
+
+    /** Exceeds the time within which a throttled gateway answers. */
+    private static final long THROTTLED_SCAN_MS = 12_000;
 
     /** The unprocessed pages of a store, compressed. Reading ahead keeps the round trips from adding to the processing time. */
     private static final int MAX_QUEUED_STORE_BYTES = 8 << 20;
@@ -82,6 +92,11 @@ final class ReceiptReader {
     private final Predicate<String> isPulling;
     private final Predicate<String> isSending;
     private int failureCount;
+
+    /** The gateway whose last answer to a scan was throttled. Further scans go there too, so that they share its pages. */
+    private @Nullable String throttledGateway;
+
+    private long scanThrottledAtMs = ShardContext.NEVER_MS;
     private long lastFailureAtMs = ShardContext.NEVER_MS;
 
     /** The last record that the processing of receipts has appended. */
@@ -193,7 +208,18 @@ final class ReceiptReader {
         Transfer transfer = new Transfer(this::selectGateway, filter, onPageEnd);
         transfer.processPages(receipts -> onPage.accept(lookup.convertAnswer(receipts)), onFinished);
         transfer.acceptsFingerprints = read.getScan().getAcceptsFingerprints();
-        transfer.requestPage(addressedRead, 1);
+        // The submissions that have waited for a throttled scan need the quota next.
+        long delayMs = scanThrottledAtMs + PERIODIC_SCAN_DELAY_MS - context.getMonotonicMs();
+        if (read.getScan().getPeriodic() && delayMs > 0) {
+            scope.schedule(delayMs, () -> transfer.requestPage(addressedRead, 1));
+        } else {
+            transfer.requestPage(addressedRead, 1);
+        }
+    }
+
+    /** Returns whether a scan that sending waits for competes for the bank's quota, which other reads should then leave to it. */
+    boolean isScanThrottled() {
+        return context.getMonotonicMs() - scanThrottledAtMs < THROTTLED_SCAN_MS;
     }
 
     /** All shards choose the same gateway while it works, so that their scans share the provider's pages. */
@@ -212,6 +238,7 @@ final class ReceiptReader {
         private @Nullable Consumer<List<Receipt>> onPage;
         private Consumer<Boolean> onFinished = _ -> {};
         private long queuedBytes;
+        private int throttledRetryCount;
 
         /** That of the first read. A page that is read again with its receipts does not change it. */
         private boolean acceptsFingerprints;
@@ -239,9 +266,10 @@ final class ReceiptReader {
         private void requestPage(ReceiptRead read, int attempt) {
             // Such a scan can end at a receipt of the gateway's own request, although other shards lengthen the log.
             boolean prefersSender = read.getScan().getScanId() != 0 && attempt == 1;
-            String gateway = context.getProcessNames(ProcessKind.GATEWAY).stream()
-                    .filter(name -> prefersSender && isSending.test(name))
-                    .findFirst()
+            String gateway = findThrottledGateway(read, attempt)
+                    .or(() -> context.getProcessNames(ProcessKind.GATEWAY).stream()
+                            .filter(name -> prefersSender && isSending.test(name))
+                            .findFirst())
                     .orElseGet(gatewaySelector);
             boolean isKnownAlive = isPulling.test(gateway) || !read.getCursor().isEmpty();
             long timeoutMs = read.hasStoredAfterPosition() ? Recovery.STORE_TIMEOUT_MS : providerTimeout.getTimeoutMs();
@@ -257,6 +285,7 @@ final class ReceiptReader {
                     isKnownAlive ? timeoutMs : Recovery.SILENT_GATEWAY_TIMEOUT_MS,
                     reply -> {
                         exchange.close();
+                        throttledGateway = reply.getReceiptPage().getIsThrottled() ? gateway : throttledGateway;
                         scope.guard(() -> receivePage(read, reply.getReceiptPage(), attempt))
                                 .run();
                     },
@@ -265,6 +294,13 @@ final class ReceiptReader {
                 exchange.onClose(() -> providerTimeout.recordDuration(context.getMonotonicMs() - sentAtMs));
                 scheduleProbe(exchange, gateway, onFailed);
             }
+        }
+
+        private Optional<String> findThrottledGateway(ReceiptRead read, int attempt) {
+            return Optional.ofNullable(throttledGateway)
+                    .filter(_ -> read.hasScan()
+                            && attempt == 1
+                            && context.getMonotonicMs() - scanThrottledAtMs < THROTTLED_GATEWAY_MS);
         }
 
         /** Tells a silent gateway from a slow provider. A gateway answers a read without a source at once. */
@@ -281,6 +317,12 @@ final class ReceiptReader {
         }
 
         private void receivePage(ReceiptRead read, ReceiptPage page, int attempt) {
+            scanThrottledAtMs = page.getIsThrottled() ? context.getMonotonicMs() : scanThrottledAtMs;
+            throttledRetryCount = page.getFailed() ? throttledRetryCount + 1 : 0;
+            if (page.getFailed() && page.getIsThrottled() && throttledRetryCount <= MAX_THROTTLED_RETRIES) {
+                scope.schedule(RETRY_DELAY_MS, () -> requestPage(read, attempt));
+                return;
+            }
             if (page.getFailed()) {
                 scope.schedule(RETRY_DELAY_MS, () -> retryPage(gatewaySelector.get(), read, attempt));
                 return;
@@ -365,6 +407,7 @@ final class ReceiptReader {
 
         private void retryPage(String gateway, ReceiptRead read, int attempt) {
             boolean isStoreRead = read.hasStoredAfterPosition();
+            throttledGateway = read.hasScan() && !read.getScan().getPeriodic() ? null : throttledGateway;
             if (!isStoreRead) {
                 failureCount++;
                 lastFailureAtMs = context.getMonotonicMs();
