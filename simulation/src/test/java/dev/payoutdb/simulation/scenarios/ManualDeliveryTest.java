@@ -235,6 +235,44 @@ class ManualDeliveryTest extends HoldScenario {
         awaitPayout(deliveredKey, StoredPayout::getConflictOpen);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsALaterPayoutOfAnAccountWhoseCancelledOneMayBeDelivered(boolean isDelivered) {
+        startWithRareReads();
+        PayoutRequest original = clients.createRequest(OTHER_SHARD, OTHER_SHARD);
+        writeWhilePaused(() -> write(createSession(), original));
+        if (isDelivered) {
+            deliverManually(original);
+        }
+        cluster.runFor(1_000);
+        cancelPayout(original.getIdempotencyKey());
+
+        String key = write(createSession(), clients.createRequest(original.getAccountId()));
+
+        cluster.runFor(2 * LAG_BOUND_MS);
+        assertThat(bank.findReceipt(key) == null).isEqualTo(isDelivered);
+    }
+
+    @Test
+    void keepsTheStatedLagBoundOfAReplacedBankAcrossAFailover() {
+        startWithRareReads();
+        bank.setStatedLagBoundMs(4 * LAG_BOUND_MS);
+        cluster.runFor(3_000);
+        runOutage(Outage.DISCONNECTION);
+        String key = writeToShard(OTHER_SHARD);
+        bank.setStatedLagBoundMs(LAG_BOUND_MS);
+        cluster.getPrimary(OTHER_SHARD).crash();
+        cluster.runFor(OUTAGE_MS);
+        deliverManually(readRequest(key));
+        bank.hideReceipts(key, 4 * LAG_BOUND_MS);
+
+        changeBank().remove();
+        endOutage(Outage.DISCONNECTION);
+
+        cluster.runFor(4 * LAG_BOUND_MS);
+        awaitState(key, PayoutState.PAID);
+    }
+
     private Condition findWait() {
         return cluster.getPrimary(OTHER_SHARD).listConditions().stream()
                 .filter(condition -> condition.getRemedy().contains("no_manual_deliveries"))

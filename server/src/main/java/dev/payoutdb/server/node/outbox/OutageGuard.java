@@ -80,10 +80,12 @@ public final class OutageGuard {
     /** Whether the last check found a pause, an outage, or a wait after one. */
     private boolean isWaiting;
 
+    private long endedWaitCount;
+
     /** The first position of the bank in effect, as last observed. */
     private long bankFirstPosition;
 
-    /** The highest lag bound of the banks that were replaced during this wait. */
+    /** The highest lag bound of the banks that were replaced during this wait, or that an earlier primary has committed for it. */
     private long earlierLagBoundMs;
 
     /** Has only the lag bound that the bank stated last, or the highest since a wait began. */
@@ -222,6 +224,11 @@ public final class OutageGuard {
             }
         } else {
             outages.recordUnavailability(context.getMonotonicMs(), getBounds());
+            if (availability.getReceiptLagBoundMs() > ReceiptLag.getBoundMs(context, statedLagBound)) {
+                statedLagBound = ReceiptPage.newBuilder()
+                        .setReceiptLagBoundMs(availability.getReceiptLagBoundMs())
+                        .build();
+            }
         }
         if (availability.hasProofAgeMs()) {
             provenAtMs = Math.max(provenAtMs, context.getMonotonicMs() - availability.getProofAgeMs());
@@ -235,7 +242,8 @@ public final class OutageGuard {
         long firstPosition = state.getConfiguration().getBankFirstPosition();
         if (isStarted && firstPosition != bankFirstPosition) {
             bankFirstPosition = firstPosition;
-            earlierLagBoundMs = isWaiting ? getBounds().lagBoundMs() : 0;
+            earlierLagBoundMs =
+                    isWaiting || reads.awaitsLagBound() ? getBounds().lagBoundMs() : 0;
             submissions.changeBank();
         }
     }
@@ -339,7 +347,18 @@ public final class OutageGuard {
         return Optional.empty();
     }
 
-    private long getWaitId() {
+    /** Returns whether a pause or an outage is under way, or its read of the bank in effect is missing. */
+    boolean isWaiting() {
+        return isWaiting || heldPosition > 0;
+    }
+
+    /** Grows whenever the gate may permit a payout that it has refused for another reason than {@link #getHeldPosition}. */
+    long getReleaseCount() {
+        return endedWaitCount + reads.getReleaseCount();
+    }
+
+    /** Returns a position that precedes every pause and outage whose reads are missing. */
+    long getWaitId() {
         return Math.min(startPosition, reads.findStartPosition().orElse(Long.MAX_VALUE));
     }
 
@@ -464,7 +483,9 @@ public final class OutageGuard {
                 isLong ? UnreadOutage.LONG_OUTAGE : isRead ? UnreadOutage.NO_UNREAD_OUTAGE : UnreadOutage.SHORT_OUTAGE;
         observeStarvation(bounds);
         reads.pollReads(bounds.lagBoundMs());
+        boolean wasWaiting = isWaiting;
         isWaiting = outage != UnreadOutage.NO_UNREAD_OUTAGE || state.getHeader().getOutboxPaused();
+        endedWaitCount += wasWaiting && !isWaiting ? 1 : 0;
         if (!isWaiting && nowMs - outages.getAvailableUntilMs() < MIN_UNFINISHED_OUTAGE_MS) {
             startPosition = state.getApplied().getPosition();
             earlierLagBoundMs = reads.awaitsLagBound() ? earlierLagBoundMs : 0;
@@ -493,13 +514,11 @@ public final class OutageGuard {
 
     private void commitSigns(UnreadOutage outage, OutageTimes times, boolean isPauseStart) {
         boolean isPaused = state.getHeader().getOutboxPaused();
+        boolean hasWait = isWaiting || isPauseStart || reads.findStartPosition().isPresent();
         OutageWait wait = OutageWait.newBuilder()
-                .setStartPosition(
-                        isWaiting || isPauseStart
-                                ? getWaitId()
-                                : reads.findStartPosition().orElse(0))
+                .setStartPosition(hasWait ? getWaitId() : 0)
                 .setHeldPosition(isPaused ? Long.MAX_VALUE : reads.getHeldPosition(false))
-                .setLagBoundMs(earlierLagBoundMs)
+                .setLagBoundMs(hasWait ? getLagBoundToInherit() : 0)
                 .build();
         isWaiting |= isPauseStart;
         if (outage == state.getHeader().getBank().getUnreadOutage()
@@ -519,6 +538,13 @@ public final class OutageGuard {
                         .setBankUpdate(
                                 BankUpdate.newBuilder().setUnreadOutage(outage).setOutageSigns(signs))),
                 () -> unappliedUpdateCount--);
+    }
+
+    /** A successor hears no bound from a bank that is down, and would assume that of the settings. */
+    private long getLagBoundToInherit() {
+        long statedMs = ReceiptLag.getBoundMs(context, statedLagBound);
+        boolean exceedsSettings = statedMs > ReceiptLag.getBoundMs(context, ReceiptPage.getDefaultInstance());
+        return Math.max(earlierLagBoundMs, exceedsSettings ? statedMs : 0);
     }
 
     /** A long outage implies the signs that only lead to one. Failing or refused submissions also say how it ends. */

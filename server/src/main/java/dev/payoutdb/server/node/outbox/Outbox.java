@@ -95,7 +95,7 @@ public final class Outbox implements StateListener {
         pullers = new Pullers(context, this::recordAcceptance);
         refusals = new RefusalVerifier(context, scope, commitLog, pullers, sizeLimit, rejections, outageGuard);
         replacements = new ReplacementGate(state, scope, context::getMonotonicMs, this::sendReplacements);
-        SendGate gate = new SendGate(state, outageGuard.getReads(), replacements);
+        SendGate gate = new SendGate(state, outageGuard, replacements);
         trial = new WithheldBatches(context, commitLog, outageGuard, gate);
         starved = new WithheldBatches(context, commitLog, outageGuard, gate);
         queue = new SendQueue(state, context.environment().loop(), scope, gate, context::getWallClockMs);
@@ -308,8 +308,7 @@ public final class Outbox implements StateListener {
     }
 
     private void updateHeldPosition() {
-        queue.setHeldPosition(
-                outageGuard.getHeldPosition(), outageGuard.getReads().getReleaseCount());
+        queue.setHeldPosition(outageGuard.getHeldPosition(), outageGuard.getReleaseCount());
     }
 
     private void appendTrialBatch(Puller puller) {
