@@ -52,6 +52,9 @@ Release 0.8.0 is the first with gates, and they guard fixes of double payments. 
 
 A restore has an applied epoch, so it keeps the backup's version. The simulation's old build is now this code with its gates closed, so its upgrades cross the real gates.
 
+Eight of 300 seeds then finalized by themselves. The guess was a candidate on an empty disk, but the cause was the fault "a disk of an earlier cluster": the harness now built that cluster at version 7, and its disk spread the version.
+The harness gives such a disk the older version. A directory of a *later* cluster with the same ID and certificates still finalizes the cluster that it is put into, as any finalized disk always did.
+
 ## Hashes
 
 Protobuf writes unknown fields last, so a build that lacks a field serializes a message differently. Every hash of the servers was checked for that.

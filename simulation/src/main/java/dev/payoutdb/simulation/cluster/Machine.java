@@ -131,6 +131,10 @@ public final class Machine {
         initialVersion = version;
     }
 
+    public int getInitialVersion() {
+        return initialVersion;
+    }
+
     /** Returns that of the running process, or of the last one. */
     public ClusterVersion getClusterVersion() {
         return clusterVersion;

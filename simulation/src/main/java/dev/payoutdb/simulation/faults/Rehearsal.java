@@ -15,6 +15,9 @@ public final class Rehearsal {
     public Rehearsal(long seed, SimulatedCluster successor) {
         World world = World.create(~seed, Trace.Level.OFF, _ -> {});
         cluster = new SimulatedCluster(world, successor.getConfig());
+        // An earlier cluster did not run a later release than the one that created its successor.
+        int initialVersion = successor.getMachines().getFirst().getInitialVersion();
+        cluster.getMachines().forEach(machine -> machine.setInitialVersion(initialVersion));
         cluster.healAll();
         new RandomWorkload(new Clients(cluster)).start();
         cluster.runFor(world.random().nextLong(2_500, 5_000));
