@@ -40,7 +40,7 @@ class PayFileCorrectionTest extends PayFileScenario {
         PacketFilter stall = stallReplication();
         cancelPartlyPaidRun("january", BOB, CYD);
 
-        assertFindings(tryPay(declareRun("v2"), BOB.withAmount(1)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareRun("v2"), BOB.withAmount(1)), Kind.REPEATED_WAGE, Kind.CANCELLED_RUN);
         assertFindings(tryPay(declareCorrection("v2", "january"), BOB.withAmount(1), CYD), Kind.TOO_LATE);
         pay(declareCorrection("v2", "january"), CYD);
 
@@ -202,7 +202,8 @@ class PayFileCorrectionTest extends PayFileScenario {
         startPayroll(1);
         cancelPartlyPaidRun("january", ANN, BOB);
 
-        assertFindings(tryPay(declareRun("v2"), ANN.withAccountNumber("5550199")), Kind.CANCELLED_RUN);
+        assertFindings(
+                tryPay(declareRun("v2"), ANN.withAccountNumber("5550199")), Kind.REPEATED_WAGE, Kind.CANCELLED_RUN);
         closeRun("january", "");
         assertFindings(tryPay(declareRun("v2"), ANN.withAccountNumber("5550199")), Kind.REPEATED_WAGE);
         advanceClocks(10 * DAY_MS);
@@ -348,7 +349,8 @@ class PayFileCorrectionTest extends PayFileScenario {
                         List.of(
                                 BOB.withAmount(2).createRow("v2", "slip-a"),
                                 BOB.withAmount(3).createRow("v2", "slip-b")))),
-                Kind.CANCELLED_RUN);
+                Kind.CANCELLED_RUN,
+                Kind.REPEATED_WAGE);
     }
 
     @Test
@@ -361,7 +363,7 @@ class PayFileCorrectionTest extends PayFileScenario {
         cancelRun("v2");
         setOutboxesPaused(false);
 
-        assertFindings(tryPay(declareRun("v3"), ANN.withAmount(3)), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareRun("v3"), ANN.withAmount(3)), Kind.REPEATED_WAGE, Kind.CANCELLED_RUN);
         assertFindings(tryPay(declareCorrection("v3", "v2"), ANN.withAmount(3), BOB.withAmount(3)), Kind.TOO_LATE);
         pay(declareCorrection("v3", "v2"), BOB.withAmount(3));
         assertPaymentCount(1, ANN, BOB);

@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
@@ -12,6 +13,7 @@ import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.PaySchedule;
 import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
+import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -432,6 +434,28 @@ class RepeatedWageTest extends RepeatedWageScenario {
         returnPayment(BOB.deriveKey("returns"));
         reissuePayout(BOB.deriveKey("returns"));
         assertPaymentCount(1, ANN, BOB);
+    }
+
+    @Test
+    void decidesManyRunsWithOneWageInLinearWork() {
+        startPayroll(1);
+        List<PayoutSubmission> rows = IntStream.range(0, 40)
+                .mapToObj(index -> BOB.createRow("run" + index, "fee" + index))
+                .toList();
+
+        List<Result<WrittenPayout>> results =
+                awaitResult(onResults -> createSession().submitFileRows(rows, false, onResults));
+
+        // Each seal waits at most for the one that is admitted.
+        assertThat(results.subList(1, rows.size()))
+                .allSatisfy(result -> assertThat(result)
+                        .isInstanceOfSatisfying(
+                                Result.Failure.class,
+                                failure -> assertThat(
+                                                requireNonNull(failure.error().payFile())
+                                                        .getAttempt())
+                                        .isLessThanOrEqualTo(2)));
+        assertPaymentCount(1, BOB);
     }
 
     @Test

@@ -222,10 +222,11 @@ final class FileSeal {
                 check.compareAndClaim();
                 book.getRows().allowCommit();
                 questions.addAll(unpayableRows.createKeyQuestions(check));
-                if (!check.getCollisions().isEmpty()) {
-                    check.streamKeyLookups()
-                            .forEach(lookup -> questions.add(
-                                    new Question(lookup, result -> check.receiveKeyResult(lookup, result))));
+                if (!check.getFindings().getCollisions().isEmpty()) {
+                    check.getFindings()
+                            .streamKeyLookups()
+                            .forEach(lookup -> questions.add(new Question(
+                                    lookup, result -> check.getFindings().receiveKeyResult(lookup, result))));
                 }
             }
             askShards(

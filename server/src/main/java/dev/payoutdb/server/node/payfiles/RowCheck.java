@@ -3,7 +3,6 @@ package dev.payoutdb.server.node.payfiles;
 import com.google.common.collect.Lists;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.PayFileDeclaration;
-import dev.payoutdb.core.proto.PayFileFinding;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
@@ -22,7 +21,6 @@ import dev.payoutdb.server.node.payfiles.WageClient.Question;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The comparison of one row of a file: its link to an earlier payout, its findings, and its claims. */
 final class RowCheck {
-    /** A finding, with every claim that causes it. */
-    record Collision(PayFileFinding finding, List<WageClaim> claims) {}
-
     /** What the rows of one attempt share. */
     interface Attempt {
         StoredPayFile getFile();
@@ -62,9 +57,8 @@ final class RowCheck {
     private final PayFileBook book;
     private final ClaimIndex index;
     private final Attempt attempt;
-    private final int rowIndex;
     private final WageClaim row;
-    private final List<Collision> collisions = new ArrayList<>(0);
+    private final RowFindings findings;
     private WageClaim claim;
     private @Nullable Match match;
 
@@ -115,7 +109,7 @@ final class RowCheck {
         book = home.book();
         index = home.index();
         this.attempt = attempt;
-        this.rowIndex = rowIndex;
+        findings = new RowFindings(book, attempt, rowIndex, row);
         this.row = row;
         claim = row.toBuilder()
                 .clearAccountNumberSuffix()
@@ -224,7 +218,7 @@ final class RowCheck {
             return Optional.empty();
         }
         if (found.isAmbiguous()) {
-            addCollision(Kind.CANCELLED_RUN, List.of(found.original()));
+            findings.addCollision(Kind.CANCELLED_RUN, List.of(found.original()));
             return Optional.empty();
         }
         match = found;
@@ -284,8 +278,10 @@ final class RowCheck {
             findRivalCorrections(originalKey);
             setOriginal(match.original(), match.payRunId());
         }
-        if (result.hasUnlinkedPayout() && getDeclaration().getCorrectsCount() > 0 && !hasFinding(Kind.TOO_LATE)) {
-            addFinding(
+        if (result.hasUnlinkedPayout()
+                && getDeclaration().getCorrectsCount() > 0
+                && !findings.hasFinding(Kind.TOO_LATE)) {
+            findings.addFinding(
                     Kind.CANCELLED_RUN,
                     result.getUnlinkedPayout().getClaim(),
                     "",
@@ -329,7 +325,7 @@ final class RowCheck {
         }
         amended = held.toBuilder().setHold(book.getHold(held)).build();
         if (Amendments.isAmended(hold, row.getReplaces())) {
-            addFinding(
+            findings.addFinding(
                     Kind.TOO_LATE,
                     held,
                     payRunId,
@@ -350,8 +346,9 @@ final class RowCheck {
         original = stopped;
         originalRunId = payRunId;
         StoredRunFiles corrected = book.getRun(payRunId);
-        if ((corrected.getHasImportedClosure() || corrected.getHasUnlistedKeys()) && !hasFinding(Kind.TOO_LATE)) {
-            addFinding(
+        if ((corrected.getHasImportedClosure() || corrected.getHasUnlistedKeys())
+                && !findings.hasFinding(Kind.TOO_LATE)) {
+            findings.addFinding(
                     Kind.CANCELLED_RUN,
                     stopped,
                     payRunId,
@@ -365,7 +362,7 @@ final class RowCheck {
         if (result.getFound()) {
             Wage last = result.getChainList().getLast();
             if (!result.getRefusal().isEmpty()) {
-                addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
+                findings.addFinding(Kind.TOO_LATE, last.getClaim(), last.getPayRunId(), result.getRefusal());
             }
             if (version.getChainKey().equals(key)
                     || result.getChainList().stream()
@@ -374,14 +371,14 @@ final class RowCheck {
                 return;
             }
         } else if (!result.getIsRunCancelled()) {
-            addFinding(
+            findings.addFinding(
                     Kind.TOO_LATE,
                     version.original(),
                     version.payRunId(),
                     "The account's shard lacks the run's cancellation. Cancel the run again.");
         }
         if (storedOriginalKeys.contains(key)) {
-            addFinding(
+            findings.addFinding(
                     Kind.CANCELLED_RUN,
                     version.original(),
                     version.payRunId(),
@@ -389,9 +386,9 @@ final class RowCheck {
         }
         unsubmittedOriginals.add(version);
         // The key is unused, so a file of any run that is not cancelled can still pay it.
-        addCollision(
+        findings.addCollision(
                 Kind.CANCELLED_RUN,
-                selectCounted(index.readManifest(version.original().getIdempotencyKey()).live().stream()
+                findings.selectCounted(index.readManifest(version.original().getIdempotencyKey()).live().stream()
                         .filter(other -> !other.getIdempotencyKey().equals(row.getIdempotencyKey())
                                 && !book.getRun(book.getPayRunId(other)).hasCancelledBy())));
     }
@@ -404,7 +401,7 @@ final class RowCheck {
     void receiveForeignPayments(Set<WageClaim> foreignPayments) {
         unsubmittedOriginals.stream()
                 .filter(version -> foreignPayments.contains(version.original()))
-                .forEach(version -> addFinding(
+                .forEach(version -> findings.addFinding(
                         Kind.CANCELLED_RUN,
                         version.original(),
                         version.payRunId(),
@@ -441,18 +438,19 @@ final class RowCheck {
      * have been paid without its run or under another employer, where it replaces nothing.
      */
     private void findRivalCorrections(String originalKey) {
-        List<WageClaim> rivals = selectCounted(home.corrections()
+        List<WageClaim> rivals = findings.selectCounted(home.corrections()
                 .streamCorrectors(originalKey)
                 .filter(rival -> !rival.getIdempotencyKey().equals(row.getIdempotencyKey())
                         && !chainKeys.contains(rival.getIdempotencyKey())));
         for (WageClaim rival : rivals) {
             String refusal = refusalsByRivalKey.get(rival.getIdempotencyKey());
             if (refusal != null) {
-                addFinding(Kind.TOO_LATE, rival, book.getPayRunId(rival), "It has corrected this wage. " + refusal);
+                findings.addFinding(
+                        Kind.TOO_LATE, rival, book.getPayRunId(rival), "It has corrected this wage. " + refusal);
                 return;
             }
         }
-        addCollision(Kind.CANCELLED_RUN, rivals);
+        findings.addCollision(Kind.CANCELLED_RUN, rivals);
     }
 
     /** Compares the row with the index, and adds its claims. */
@@ -460,15 +458,15 @@ final class RowCheck {
         checkOtherVersions();
         String payRunId = getDeclaration().getPayRunId();
         Claims manifest = index.readManifest(row.getIdempotencyKey());
-        List<WageClaim> sameKeyClaims = selectCounted(manifest.live().stream());
-        isRepeatedKey = sameKeyClaims.stream().anyMatch(this::isOwn);
+        List<WageClaim> sameKeyClaims = findings.selectCounted(manifest.live().stream());
+        isRepeatedKey = sameKeyClaims.stream().anyMatch(findings::isOwn);
         isInRun = !payRunId.isEmpty()
                 && index.streamRunClaims(manifest, payRunId).findAny().isPresent();
         isDeclaredInRun = isInRun && index.isDeclared(manifest, payRunId);
         Optional<WageClaim> admitted = index.findAdmittedInRun(manifest, row, payRunId);
         isKnown = admitted.isPresent();
         if (admitted.isPresent()) {
-            collisions.clear();
+            findings.clear();
             claim = admitted.get().toBuilder()
                     .setFileNumber(claim.getFileNumber())
                     .setAttempt(claim.getAttempt())
@@ -494,11 +492,7 @@ final class RowCheck {
         findCollisions(candidates, rules);
         findUnlinkedCorrection(candidates, rules);
         findUnexpectedRow();
-        if (hasFinding(Kind.TOO_LATE)) {
-            // Their advice is to confirm the row, which must be removed.
-            collisions.removeIf(collision -> collision.finding().getKind() == Kind.REPEATED_WAGE
-                    || collision.finding().getKind() == Kind.CANCELLED_RUN);
-        }
+        findings.dropConfirmableIfTooLate();
         index.addWage(candidates, claim);
     }
 
@@ -527,7 +521,7 @@ final class RowCheck {
                             .build(),
                     candidates);
             addRepeatedWages(laterClaims, rules);
-            addCollision(
+            findings.addCollision(
                     Kind.CANCELLED_RUN,
                     laterClaims.stream()
                             .filter(other -> (Corrections.isUnmatched(admitted) || Corrections.isUnmatched(other))
@@ -537,7 +531,7 @@ final class RowCheck {
         }
         // With a link, the account's shard refuses the second replacement.
         if (!admitted.getWageKey().isEmpty() && admitted.getReplaces().isEmpty()) {
-            addCollision(
+            findings.addCollision(
                     Kind.CANCELLED_RUN,
                     home.corrections()
                             .streamCorrectors(admitted.getWageKey())
@@ -558,20 +552,20 @@ final class RowCheck {
         // The run could neither count nor cancel another run's payout, so adding the row would leave it incomplete for
         // good.
         if (getDeclaration().getAddRows() && attempt.getRun().getKeyCount() > 0 && !isInRun) {
-            addCollision(
+            findings.addCollision(
                     Kind.CHANGED_RUN,
                     sameKeyClaims.stream()
-                            .filter(other ->
-                                    !isOwn(other) && !book.getPayRunId(other).isEmpty())
+                            .filter(other -> !findings.isOwn(other)
+                                    && !book.getPayRunId(other).isEmpty())
                             .toList());
         }
         String payRunId = getDeclaration().getPayRunId();
         // Unless the key has a payout already, this row would be sent without the other run's date and approval.
-        addCollision(
+        findings.addCollision(
                 Kind.REPEATED_WAGE,
                 sameKeyClaims.stream().filter(this::isHeldInOtherRun).toList());
         if (attempt.getFile().getOrigin() == Origin.DECLARED && !payRunId.isEmpty()) {
-            addCollision(
+            findings.addCollision(
                     Kind.REASSIGNED_KEY,
                     index.streamRunClaims(manifest, payRunId)
                             .filter(other -> !other.getAccountId().equals(row.getAccountId()))
@@ -608,21 +602,19 @@ final class RowCheck {
             }
         }
         if (!claims.isEmpty()) {
-            List<String> cancelledRunIds = Lists.transform(cancelled, book::getPayRunId);
             List<WageClaim> others = claims.stream()
                     .filter(other -> !isExempt(other) && !isOtherRowOfCorrectedRun(other, rules))
                     .toList();
-            // The finding about a cancelled run says what to do, and no option waives it.
             addRepeatedWages(
                     others.stream()
-                            .filter(other -> !cancelledRunIds.contains(book.getPayRunId(other))
-                                    && !rules.wasAdmittedBeside(other, chainMembers))
+                            .filter(other -> !rules.wasAdmittedBeside(other, chainMembers))
                             .toList(),
                     rules);
-            addCollision(Kind.RESPELLED_KEY, selectCounted(others.stream().filter(rules::isRespelled)));
+            findings.addCollision(
+                    Kind.RESPELLED_KEY, findings.selectCounted(others.stream().filter(rules::isRespelled)));
             findUnmatchedCorrections(others, rules);
         }
-        addCollision(Kind.CANCELLED_RUN, cancelled);
+        findings.addCollision(Kind.CANCELLED_RUN, cancelled);
     }
 
     /** @param answeredRunIds the cancelled runs whose rows in {@code bucket} this row has accounted for */
@@ -638,13 +630,13 @@ final class RowCheck {
 
     /** A confirmed row that matched no stopped wage may have paid this one, with another split or account. */
     private void findUnmatchedCorrections(List<WageClaim> others, CollisionRules rules) {
-        if (originalRunId.isEmpty() || hasFinding(Kind.TOO_LATE)) {
+        if (originalRunId.isEmpty() || findings.hasFinding(Kind.TOO_LATE)) {
             return;
         }
-        addCollision(
+        findings.addCollision(
                 Kind.CANCELLED_RUN,
-                selectCounted(others.stream()
-                        .filter(other -> !isOwn(other)
+                findings.selectCounted(others.stream()
+                        .filter(other -> !findings.isOwn(other)
                                 && Corrections.isUnmatched(other)
                                 && mayCorrectSameWage(other, List.of(originalRunId), rules))),
                 "That row has corrected the same run without matching a wage.");
@@ -658,11 +650,11 @@ final class RowCheck {
 
     /** A correction of a release before 0.7.0, or one whose file is lost, may be known only as a later payout to the account or the destination. */
     private void findUnlinkedCorrection(Candidates candidates, CollisionRules rules) {
-        if (original == null || hasFinding(Kind.TOO_LATE)) {
+        if (original == null || findings.hasFinding(Kind.TOO_LATE)) {
             return;
         }
         long originalAtMs = book.getFile(original).getReleasedAtMs();
-        addCollision(
+        findings.addCollision(
                 Kind.CANCELLED_RUN,
                 candidates.listClaims().stream()
                         .filter(other -> book.getFile(other).getOrigin() == Origin.REBUILT
@@ -680,12 +672,10 @@ final class RowCheck {
 
     private void findUnexpectedRow() {
         // A row that corrects nothing may be a too-late wage with another account and destination.
-        if (getDeclaration().getCorrectsCount() > 0 && chainKeys.isEmpty() && !hasFinding(Kind.CANCELLED_RUN)) {
-            collisions.add(new Collision(
-                    createFinding(Kind.CANCELLED_RUN)
-                            .setEarlierPayRunId(getDeclaration().getCorrects(0))
-                            .build(),
-                    List.of()));
+        if (getDeclaration().getCorrectsCount() > 0
+                && chainKeys.isEmpty()
+                && !findings.hasFinding(Kind.CANCELLED_RUN)) {
+            findings.addUnexpectedRow(Kind.CANCELLED_RUN, getDeclaration().getCorrects(0));
         }
         StoredRunFiles run = attempt.getRun();
         if (attempt.getFile().getOrigin() == Origin.DECLARED
@@ -694,7 +684,7 @@ final class RowCheck {
                 && !getDeclaration().getAddRows()
                 && row.getReplaces().isEmpty()
                 && chainKeys.isEmpty()) {
-            collisions.add(new Collision(createFinding(Kind.CHANGED_RUN).build(), List.of()));
+            findings.addUnexpectedRow(Kind.CHANGED_RUN, "");
         }
     }
 
@@ -714,7 +704,7 @@ final class RowCheck {
      */
     private boolean isOtherRowOfCorrectedRun(WageClaim other, CollisionRules rules) {
         String payRunId = book.getPayRunId(other);
-        if (isOwn(other) || !row.getReplaces().isEmpty()) {
+        if (findings.isOwn(other) || !row.getReplaces().isEmpty()) {
             return false;
         }
         boolean repeatsOriginal = match != null
@@ -753,10 +743,11 @@ final class RowCheck {
         // Such a row is refused or a replay, whatever other seals decide. Waiting for each of them would take quadratic
         // time.
         boolean isDecided = !attempt.hasConfirmation() && matches.stream().anyMatch(book::isAdmitted);
-        List<WageClaim> repeated =
-                selectCounted(matches.stream().filter(other -> !isDecided || isOwn(other) || book.isAdmitted(other)));
+        List<WageClaim> repeated = findings.selectCounted(
+                matches.stream().filter(other -> !isDecided || findings.isOwn(other) || book.isAdmitted(other)));
         if (!isWaived && !repeated.isEmpty()) {
-            addCollision(Kind.REPEATED_WAGE, repeated, rules.describeRepetition(findNewest(repeated)));
+            findings.addCollision(
+                    Kind.REPEATED_WAGE, repeated, rules.describeRepetition(RowFindings.findNewest(repeated)));
         }
     }
 
@@ -787,98 +778,8 @@ final class RowCheck {
                 && (getDeclaration().getCorrectsList().contains(payRunId) || book.isOpenCancelled(payRunId));
     }
 
-    private boolean isOwn(WageClaim other) {
-        return other.getFileNumber() == claim.getFileNumber();
-    }
-
-    /** Returns the claims of this file and of admitted ones, and reports the others. */
-    private List<WageClaim> selectCounted(Stream<WageClaim> claims) {
-        List<WageClaim> counted = new ArrayList<>(0);
-        claims.forEach(other -> {
-            if (isOwn(other) || book.isAdmitted(other)) {
-                counted.add(other);
-            } else {
-                attempt.reportOverlap(other);
-            }
-        });
-        return counted;
-    }
-
-    private PayFileFinding.Builder createFinding(Kind kind) {
-        return PayFileFinding.newBuilder()
-                .setKind(kind)
-                .setRowIndex(rowIndex)
-                .setIdempotencyKey(row.getIdempotencyKey())
-                .setAccountId(row.getAccountId());
-    }
-
-    private boolean hasFinding(Kind kind) {
-        return collisions.stream().anyMatch(other -> other.finding().getKind() == kind);
-    }
-
-    private void addCollision(Kind kind, List<WageClaim> claims) {
-        addCollision(kind, claims, "");
-    }
-
-    private static WageClaim findNewest(List<WageClaim> claims) {
-        return Collections.max(claims, Comparator.comparingLong(WageClaim::getFileNumber));
-    }
-
-    private void addCollision(Kind kind, List<WageClaim> claims, String cause) {
-        if (claims.isEmpty() || hasFinding(kind)) {
-            return;
-        }
-        WageClaim newest = findNewest(claims);
-        collisions.add(new Collision(
-                createFinding(kind)
-                        .setEarlier(newest)
-                        .setEarlierPayRunId(book.getPayRunId(newest))
-                        .setIsSameFile(isOwn(newest))
-                        .setCause(cause)
-                        .build(),
-                claims));
-    }
-
-    private void addFinding(Kind kind, WageClaim earlier, String payRunId, String cause) {
-        if (hasFinding(kind)) {
-            return;
-        }
-        collisions.add(new Collision(
-                createFinding(kind)
-                        .setEarlier(earlier)
-                        .setEarlierPayRunId(payRunId)
-                        .setCause(cause)
-                        .build(),
-                List.of(earlier)));
-    }
-
-    /** Returns the questions that may clear the row's findings, because the home shard does not know every key. */
-    Stream<Lookup> streamKeyLookups() {
-        Lookup.Builder lookup = Lookup.newBuilder()
-                .setIdempotencyKey(row.getIdempotencyKey())
-                .setAccountId(row.getAccountId())
-                .setPayRunId(getDeclaration().getPayRunId());
-        Stream.Builder<Lookup> lookups = Stream.builder();
-        if (!collisions.isEmpty()) {
-            lookups.add(lookup.setSubject(Subject.PAYOUT).build());
-        }
-        if (collisions.stream().anyMatch(RowCheck::isChangedRun)) {
-            lookups.add(lookup.setSubject(Subject.MANIFEST_KEY).build());
-        }
-        return lookups.build();
-    }
-
-    /** A key that has a payout cannot pay again, and a key in the run's manifest is not new to it. Neither frees a key of another run. */
-    void receiveKeyResult(Lookup lookup, WageReply.Result result) {
-        if (result.getFound()) {
-            collisions.removeIf(collision -> isChangedRun(collision)
-                    ? !collision.finding().hasEarlier()
-                    : lookup.getSubject() == Subject.PAYOUT);
-        }
-    }
-
-    static boolean isChangedRun(Collision collision) {
-        return collision.finding().getKind() == Kind.CHANGED_RUN;
+    RowFindings getFindings() {
+        return findings;
     }
 
     WageClaim getRow() {
@@ -887,10 +788,6 @@ final class RowCheck {
 
     Optional<WageClaim> getAmendedRow() {
         return Optional.ofNullable(amended);
-    }
-
-    List<Collision> getCollisions() {
-        return collisions;
     }
 
     /** Returns whether an admitted file of the run has the same row. */

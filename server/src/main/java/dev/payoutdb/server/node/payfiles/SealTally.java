@@ -12,7 +12,7 @@ import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.StoredRunFiles;
 import dev.payoutdb.core.proto.WageClaim;
-import dev.payoutdb.server.node.payfiles.RowCheck.Collision;
+import dev.payoutdb.server.node.payfiles.RowFindings.Collision;
 import dev.payoutdb.server.node.state.payrun.ManifestTable;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ final class SealTally {
         List<PayFileFinding> findings = new ArrayList<>();
         for (RowCheck check : checks) {
             addRow(check);
-            for (Collision collision : check.getCollisions()) {
+            for (Collision collision : check.getFindings().getCollisions()) {
                 addCollision(collision);
                 findings.add(collision.finding());
             }
@@ -99,7 +99,7 @@ final class SealTally {
 
     /** Hashes keys and not file numbers, so that another upload of the same file gets the same confirmation. */
     private void addCollision(Collision collision) {
-        boolean isChangedRun = RowCheck.isChangedRun(collision);
+        boolean isChangedRun = RowFindings.isChangedRun(collision);
         changedRunCount += isChangedRun ? 1 : 0;
         collisionCount += isChangedRun ? 0 : 1;
         hasTooLateRow |= collision.finding().getKind() == Kind.TOO_LATE;
