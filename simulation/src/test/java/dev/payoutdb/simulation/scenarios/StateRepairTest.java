@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +21,10 @@ import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.SimulatedKeyValueStore;
 import dev.payoutdb.simulation.runtime.Site;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged state is repaired from a peer, and no copy is discarded before its replacement is complete. */
 class StateRepairTest extends Scenario {
@@ -80,6 +84,37 @@ class StateRepairTest extends Scenario {
 
         runUntil("the replica is repaired", () -> !eastReplica.getStore().hasDamage());
         assertThat(countPath("fault.damaged-row-read")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A suspended node serves none of its intact rows", withExceptions = AssertionError.class)
+    void joinsTheRowsOfFollowersThatDamageHasSuspended() {
+        List<Machine.DiskImage> intactDisks = new ArrayList<>();
+        runSetUp(() -> {
+            start(1, createEagerTrimming().set(Setting.STATE_GENERATION_BYTES, 1));
+            String paidKey = writePayout();
+            awaitReceipts(List.of(paidKey));
+            operator.setOutboxPaused(0, true);
+            cluster.runFor(1_000);
+            List<String> keys = writePayouts(4);
+            cluster.runFor(3_000);
+            List<Machine> followers = cluster.getNodes(0).subList(1, 5);
+            followers.forEach(Scenario::restart);
+            cluster.runFor(1_000);
+            intactDisks.add(standby.copyDisk());
+            damagePayoutRow(firstPrimary, paidKey);
+            followers.forEach(node -> damagePayoutRow(node, keys.get(followers.indexOf(node))));
+            keys.forEach(key -> operator.cancelPayout(0, key));
+            cluster.runFor(2 * TIMEOUT_MS);
+        });
+        boolean isRepaired = !eastReplica.getStore().hasDamage();
+        // The final audit needs one intact copy.
+        standby.restoreDisk(intactDisks.getFirst());
+        standby.start();
+        firstPrimary.verifyStore();
+        operator.setOutboxPaused(0, false);
+
+        assertThat(isRepaired).isTrue();
     }
 
     @SeededTest

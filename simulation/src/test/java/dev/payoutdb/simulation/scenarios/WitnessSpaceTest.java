@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What witnesses keep for followers that lag, and how they fill up and regain their space. */
 class WitnessSpaceTest extends Scenario {
@@ -184,6 +186,35 @@ class WitnessSpaceTest extends Scenario {
         runUntil(
                 "no payout is pending",
                 () -> firstPrimary.getNode().getState().getHeader().getPendingCount() == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The reserve counts a key's characters as bytes", withExceptions = AssertionError.class)
+    void paysABacklogWithMultibyteKeysOnWitnessesWhoseDisksAreFull() {
+        runSetUp(() -> {
+            startWithSmallDisks(2);
+            setWitnessDiskBytes(10 * DISK_BYTES);
+            stallReplication();
+            operator.setOutboxPaused(0, true);
+            writeUntilRefused(1_000, () -> {
+                PayoutRequest request = createRequest();
+                return request.toBuilder()
+                        .setIdempotencyKey(
+                                Strings.padEnd(request.getIdempotencyKey(), PayoutValidator.MAX_KEY_LENGTH, '給'))
+                        .build();
+            });
+            operator.setOutboxPaused(0, false);
+            cluster.runFor(TIMEOUT_MS);
+        });
+        long pendingCount = firstPrimary.getNode().getState().getHeader().getPendingCount();
+        setWitnessDiskBytes(100 * DISK_BYTES);
+
+        assertThat(pendingCount).isZero();
+    }
+
+    private void setWitnessDiskBytes(long capacityBytes) {
+        cluster.getMachines(ProcessKind.WITNESS)
+                .forEach(witness -> witness.getDisk().setCapacityBytes(capacityBytes));
     }
 
     @SeededTest
