@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cancel --file} selects the keys that {@code pay} has stored for the same file. */
@@ -93,6 +94,21 @@ class CancelPayrollFileTest {
         cancelFile(List.of("k1", "k2"), header, "k1,1,USD,****0123,9,0,", trailer)
                 .expectExit(0);
         assertThat(cancelledKeys).containsExactly("k1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pending,4", "paid,4", "cancelled,0"})
+    void succeedsOnlyIfTheLastReplacementIsStoppedToo(String lastState, int expectedExitCode) throws IOException {
+        new ScriptedRouter(directory, (_, item) -> {
+                    String key = item.asText();
+                    return """
+                            {"payout": {"idempotency_key": "%s", "amount_minor": 100, "currency": "USD", "state": "%s", "replaced_by": %s}}""".formatted(
+                                    key,
+                                    key.equals("k++") ? lastState : "cancelled",
+                                    key.equals("k++") ? null : "\"" + key + "+\"");
+                })
+                .runCommand("cancel", "k", "--reason=test", "--yes")
+                .expectExit(expectedExitCode);
     }
 
     @Test

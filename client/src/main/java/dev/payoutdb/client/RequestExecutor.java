@@ -137,6 +137,11 @@ final class RequestExecutor implements AutoCloseable {
     interface PartCheck<T> {
         /** Returns the problems of the items that must not be sent, by their indexes in {@code part}. */
         Map<Integer, Problem> findRefusals(List<T> part);
+
+        /** Returns how many of the {@code remaining} items form the next batch, from 1 to {@code maxCount}. */
+        default int selectBatchSize(List<T> remaining, int maxCount) {
+            return Math.min(remaining.size(), maxCount);
+        }
     }
 
     <T> List<Result> executeBulk(
@@ -144,7 +149,8 @@ final class RequestExecutor implements AutoCloseable {
         List<Result> results = new ArrayList<>(items.size());
         RetryPolicy.Backoff backoff = retryPolicy.startRequest();
         while (results.size() < items.size()) {
-            List<T> batch = items.subList(results.size(), Math.min(items.size(), results.size() + batchSize));
+            List<T> remaining = items.subList(results.size(), items.size());
+            List<T> batch = remaining.subList(0, check.selectBatchSize(remaining, batchSize));
             RetryPolicy.Backoff batchBackoff = backoff;
             List<Result> batchResults = sendPart(
                             batch,

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,24 @@ final class RunAdmission implements RequestExecutor.PartCheck<PayoutRequest> {
                         .add(request);
             }
         }
+    }
+
+    /** Ends the batch before a run that fits into the next one, because a declared file has stricter rules. */
+    @Override
+    public int selectBatchSize(List<PayoutRequest> remaining, int maxCount) {
+        if (remaining.size() <= maxCount) {
+            return remaining.size();
+        }
+        String payRunId = remaining.get(maxCount).payRunId();
+        List<PayoutRequest> rows = rowsByRun.get(payRunId);
+        int count = maxCount;
+        while (rows != null
+                && rows.size() <= maxCount
+                && count > 1
+                && Objects.equals(payRunId, remaining.get(count - 1).payRunId())) {
+            count--;
+        }
+        return count;
     }
 
     @Override

@@ -48,6 +48,13 @@ class RunAdmissionTest {
     }
 
     @Test
+    void declaresNoRunThatFitsIntoOneRequest() throws IOException {
+        assertThat(submitKeys(4, "a1 a2 a3 b1 b2 b3 c1 c2")).containsOnly("ok");
+
+        assertThat(keysByFile).isEmpty();
+    }
+
+    @Test
     void admitsARunBeforeItHalvesABatch() throws IOException {
         maxBatchRowCount = 2;
 

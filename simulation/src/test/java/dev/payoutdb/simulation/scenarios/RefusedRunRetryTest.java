@@ -27,6 +27,16 @@ class RefusedRunRetryTest extends HoldScenario {
         cluster.healAll();
     }
 
+    @SeededTest
+    void refusesTheRestOfARunWhoseDeclaredPartIsRefused(long seed) {
+        startPayroll(seed);
+        pay(declareRun("january"), ANN, BOB);
+        assertThat(tryPay(declareRun("copy").setAddRows(true), ANN).isAdmitted())
+                .isFalse();
+
+        assertThat(submitRows("copy", BOB.withAmount(1))).singleElement().isInstanceOf(Result.Failure.class);
+    }
+
     private List<Result<WrittenPayout>> writeOnce(List<PayoutSubmission> rows) {
         return awaitResult(onResults -> createSession().submitFileRows(rows, false, onResults));
     }

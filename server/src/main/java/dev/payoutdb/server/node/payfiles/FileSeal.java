@@ -314,7 +314,11 @@ final class FileSeal {
                     && result.getConfirmation().equals(request.getConfirmation());
             if (result.getFindingCount() > 0 && !isConfirmed) {
                 result.setState(State.REFUSED);
-                if (file.getOrigin() == Origin.IMPLICIT) {
+                // Added rows may be one part of a run whose next part is not declared, as from the SDK.
+                if (file.getOrigin() == Origin.IMPLICIT
+                        || (declared.getAddRows()
+                                && !isDryRun()
+                                && !declared.getPayRunId().isEmpty())) {
                     book.updateRun(declared.getPayRunId(), changed -> changed.setBlockingFile(file.getId()));
                 }
             } else if (isBlocked()) {
