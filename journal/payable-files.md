@@ -75,3 +75,5 @@ My first version lowered `max_amount_usd`, and the final audit of every such tes
 
 A seal keeps the payment claims that it has made if a shard fails between its read and its last claim, or if another employer's seal overtakes it there. [holds.md](holds.md#the-claims-of-a-failed-seal) has the options.
 I considered one more: a claim names its file, and a later claimant asks that file's home shard whether it is dead. A submission relies on the claim without writing it, so the owner would also have to fence every router. It was not built.
+
+A model suspected that a held payout which is blocked at its release is never asked about once it is unblocked. By reading, that cannot happen. A payout returns to `pending` only by the proof that its batch was not sent, and a held one is in no batch.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import dev.payoutdb.client.PayRunClient;
 import dev.payoutdb.client.model.Destination;
 import dev.payoutdb.client.model.PayRun;
@@ -234,9 +235,11 @@ class PayRunOutcomeIT extends AbstractCommandTest {
                 .doesNotContain("wrong-lost", "undecided");
         assertThat(run.getSummary().owed()).isEmpty();
         runCommand(0, "pay-run", "export", "wrong", "--output", export);
+        // Four columns follow cancellation_group.
         assertThat(Files.readAllLines(Path.of(export)))
                 .filteredOn(line -> line.startsWith("\"wrong-"))
-                .extracting(line -> line.substring(line.lastIndexOf(',') + 1))
+                .extracting(
+                        line -> Splitter.on(',').splitToList(line).reversed().get(4))
                 .containsExactly("too_late", "cancelled_earlier", "too_late", "stopped", "too_late");
     }
 

@@ -12,6 +12,7 @@ import dev.payoutdb.server.router.ErrorCode;
 import dev.payoutdb.server.router.Result;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.Machine;
+import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.workload.PayFileClient;
 import dev.payoutdb.simulation.workload.PayFileClient.Outcome;
 import dev.payoutdb.simulation.workload.PayFileClient.PayFile;
@@ -195,6 +196,52 @@ class PayableFileTest extends HoldScenario {
                 .isFalse();
 
         assertFileIsPaid("acme", declareRun("january"), createRows("january", List.of(BOB)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheRetryOfARequestWhoseWageALaterFileHasPaid(boolean isEarlyReplacement) {
+        startPayroll(1);
+        PayoutSubmission row = BOB.createRow("january", "fix");
+        List<PayoutSubmission> request = List.of(isEarlyReplacement ? row.withReplaces(BOB.deriveKey("january")) : row);
+        if (isEarlyReplacement) {
+            pay(declareRun("january"), BOB);
+            assertError(submitRequest(request), ErrorCode.INVALID_REQUEST);
+            returnPayout(BOB.deriveKey("january"));
+        } else {
+            PacketFilter writes =
+                    network.dropPackets(packet -> packet.envelope().hasWriteRequest());
+            assertRefused(submitRequest(request));
+            writes.remove();
+        }
+        PayFileClient repayment = createClient(List.of(BOB.createRow("january", "again")));
+        assertThat(runClient(repayment.setConfirmation(runClient(repayment).getConfirmation()))
+                        .countCommittedRows())
+                .isEqualTo(1);
+
+        assertError(submitRequest(request), ErrorCode.PRECONDITION_FAILED);
+
+        assertPaymentCount(1, BOB);
+    }
+
+    @Test
+    void refusesAFileWithTheRowOfARejectedRequest() {
+        startPayroll(1);
+        pay(declareRun("january"), BOB);
+        PayoutSubmission early = BOB.createRow("fixes", "fix").withReplaces(BOB.deriveKey("january"));
+        assertError(submitRequest(List.of(early)), ErrorCode.INVALID_REQUEST);
+
+        assertFileIsRefused(
+                Employers.DEFAULT,
+                declareRun("fixes"),
+                List.of(early, ANN.createRow("fixes", "ann")),
+                "fix cannot replace");
+    }
+
+    private Result<WrittenPayout> submitRequest(List<PayoutSubmission> rows) {
+        return this.<List<Result<WrittenPayout>>>awaitResult(
+                        onResults -> createSession().submitFileRows(rows, false, onResults))
+                .getFirst();
     }
 
     @Test

@@ -5,10 +5,12 @@ import static dev.payoutdb.simulation.cluster.ClusterConfig.SPARE_WITNESS_GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.Protos;
+import dev.payoutdb.core.payout.Reissues;
 import dev.payoutdb.core.proto.AdminResult;
 import dev.payoutdb.core.proto.Envelope.MessageCase;
 import dev.payoutdb.core.proto.PayoutListing;
 import dev.payoutdb.core.proto.PayoutRequest;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.PeerHealth;
 import dev.payoutdb.core.proto.Salvage;
 import dev.payoutdb.core.proto.SalvageStatus;
@@ -25,6 +27,7 @@ import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.runtime.Packet;
 import dev.payoutdb.simulation.runtime.PacketFilter;
 import dev.payoutdb.simulation.runtime.Site;
+import dev.payoutdb.simulation.workload.Cancellations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +55,27 @@ class SalvageTest extends ForcedScenario {
         awaitReceipts(keys);
         assertThat(listSalvage()).allMatch(payout -> payout.getSalvageStatus() == SalvageStatus.STORED);
         assertThat(standby.listConditionCodes()).doesNotContain("salvaged_payouts");
+    }
+
+    @Test
+    void listsAReplacementThatAWriteOffHasStoppedForReview() {
+        startWithOneRegion(1, 1);
+        setBankConnected(false);
+        cluster.runFor(1_000);
+        String key = writePayout();
+        operator.cancelPayout(0, key);
+        StoredPayout original = awaitState(key, PayoutState.CANCELLED);
+        cluster.runFor(1_000);
+        writeUnsentPayoutsInEast(0);
+        String reissueKey = write(createSession(), Reissues.createRequest(original));
+        new Cancellations(cluster, operator).writeOffPayout(original.getEvidence());
+        awaitState(reissueKey, PayoutState.CANCELLED);
+        forceFailoverKeeping(getEastWitness(0));
+
+        getEastWitness(0).start();
+
+        assertThat(awaitSalvage(List.of(reissueKey)).getFirst().getSalvageStatus())
+                .isEqualTo(SalvageStatus.NEEDS_REVIEW);
     }
 
     @SeededTest

@@ -118,10 +118,10 @@ final class ClaimIndex {
                 .findFirst();
     }
 
-    /** As {@link #findAdmitted}, among the files of {@code payRunId}, which is empty for those without a run. */
+    /** As {@link #findAdmitted}, among the files of {@code payRunId}, which is empty for those without a run. A rejected claim admits nothing. */
     Optional<WageClaim> findAdmittedInRun(Claims manifest, WageClaim row, String payRunId) {
         return streamRunClaims(manifest, payRunId)
-                .filter(claim -> WageClaims.matchesAdmitted(row, claim))
+                .filter(claim -> !claim.getIsRejected() && WageClaims.matchesAdmitted(row, claim))
                 .reduce((_, newer) -> newer);
     }
 

@@ -477,8 +477,7 @@ final class RowCheck {
             if (isInRun && !isRepeatedKey && addsDeclaredKey()) {
                 index.addPermanent(manifest, claim);
             }
-            if (attempt.getFile().getOrigin() == Origin.DECLARED
-                    && !attempt.getRun().hasCancelledBy()) {
+            if (!attempt.getRun().hasCancelledBy()) {
                 findLaterRepetitions(admitted.get());
             }
             return;

@@ -1,6 +1,7 @@
 package dev.payoutdb.server.node.payfiles;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.payoutdb.core.payout.WageClaims;
 import dev.payoutdb.core.proto.FindingCursor;
 import dev.payoutdb.core.proto.PayFileDeclaration;
@@ -62,7 +63,9 @@ final class RunAdmitter {
     private void queueMatches(int firstIndex, int endIndex) {
         book.getRows().queueTask(endIndex - firstIndex, () -> {
             for (int index = firstIndex; index < endIndex; index++) {
-                if (!matchRow(index)) {
+                if (matchRow(index)
+                        .filter(admitted -> !mayBePaidByLaterFile(admitted))
+                        .isEmpty()) {
                     unknownIndexes.add(index);
                 }
             }
@@ -78,12 +81,23 @@ final class RunAdmitter {
         });
     }
 
-    /** Returns whether a file of this run has the row. Another run's admission says nothing about this run. */
-    private boolean matchRow(int index) {
+    /** No seal precedes the retry of an undeclared request, which may have no payout. So it is compared again if a later file may have its wage. */
+    private boolean mayBePaidByLaterFile(WageClaim admitted) {
+        StoredPayFile file = book.getFile(admitted);
+        return file.getOrigin() == Origin.IMPLICIT
+                && home.index().readCandidates(admitted).listClaims().stream()
+                        .anyMatch(other -> book.isAdmitted(other)
+                                && other.getFileNumber() != admitted.getFileNumber()
+                                && book.getFile(other).getReleasedAtMs() >= file.getReleasedAtMs());
+    }
+
+    /** Returns the row's claim in a file of this run. Another run's admission says nothing about this run. */
+    @CanIgnoreReturnValue
+    private Optional<WageClaim> matchRow(int index) {
         WageClaim row = run.getRows(index);
         Claims manifest = home.index().readManifest(row.getIdempotencyKey());
         if (manifest.live().isEmpty()) {
-            return false;
+            return Optional.empty();
         }
         Optional<WageClaim> admitted = home.index().findAdmittedInRun(manifest, row, run.getPayRunId());
         // A refused row can still replay a correction that another run has stored.
@@ -101,7 +115,7 @@ final class RunAdmitter {
                 result.addAmendmentIndexes(index);
             }
         }
-        return admitted.isPresent();
+        return admitted;
     }
 
     private void sealUnknownRows() {

@@ -47,6 +47,8 @@ public final class SalvageRules {
                                                 evidence.getHold().getId())
                                         .getReleasedThroughPosition()
                                 == 0)
+                // The write-off of any payout of its chain may have stopped it, and its original may be lost.
+                || !evidence.getReplaces().isEmpty()
                 // The key has another payment here.
                 || state.findPayoutView(evidence.getIdempotencyKey()) != null
                 || state.getSalvage().isPayRunCancelled(evidence.getPayRunId())
