@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier system or an operator pays an employer's wages under the employer's own keys and account IDs. */
 class UnprefixedReceiptTest extends PayFileScenario {
@@ -268,5 +270,18 @@ class UnprefixedReceiptTest extends PayFileScenario {
 
         assertThat(runClient(createClient(EMPLOYER, WAGES)).countCommittedRows())
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A new claim sees only its own shard's receipts", withExceptions = AssertionError.class)
+    void stopsALaterPayoutWhoseReceiptHasAnotherAccount() {
+        runSetUp(() -> {
+            startCluster();
+            payTwice(
+                    Order.RECEIPT_FIRST,
+                    request -> request.toBuilder().setAccountId("1234").build());
+        });
+
+        assertThat(listRequests(EMPLOYER)).allMatch(request -> bank.findReceipt(request.getIdempotencyKey()) == null);
     }
 }
