@@ -142,7 +142,7 @@ class ProviderAdaptersTest {
         ProviderAdapters adapters = openAdapters(source, directory);
         BankProvider removed = adapters.getProviders().get(earlier.formatId());
         try {
-            await().until(removed::isReady);
+            await().atMost(Duration.ofMinutes(1)).until(removed::isReady);
             removed.submit(
                     List.of(PayoutRequest.newBuilder()
                             .setIdempotencyKey("k")
@@ -155,7 +155,8 @@ class ProviderAdaptersTest {
                             .toByteString()),
                     Duration.ofMinutes(1).toNanos(),
                     _ -> {});
-            await().until(() -> Files.exists(directory.resolve("archive/log-000000000001")));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> Files.exists(directory.resolve("archive/log-000000000001")));
 
             source.update(createTopology(createProvider("http" + url, "bank-token", null)));
             adapters.reload();

@@ -1,5 +1,6 @@
 package dev.payoutdb.server.gateway.nacha;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileSenderTest extends RailScenario {
     @Test
@@ -239,6 +241,21 @@ class FileSenderTest extends RailScenario {
         Arrival arrival = fixture.bank.arrivals.getFirst();
         assertThat(arrival.detail().substring(54, 76).strip()).isEqualTo(expectedName);
         assertThat(arrival.batchHeader().substring(4, 20).strip()).isEqualTo(expectedName.replace("WORKER", "ACME"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repeatsNoFileIdModifierWithinADay() {
+        runSetUp(() -> {
+            start(Map.of());
+            for (int count = 0; count < 37; count++) {
+                submitPayouts(fixture.createPayout("acme"));
+                runStepAfter(900_000);
+            }
+            assertThat(fixture.bank.fileHeaders).isNotEmpty();
+        });
+
+        assertThat(fixture.bank.fileHeaders).map(header -> header.charAt(33)).doesNotHaveDuplicates();
     }
 
     @Test
