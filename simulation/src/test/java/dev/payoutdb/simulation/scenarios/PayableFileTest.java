@@ -1,5 +1,6 @@
 package dev.payoutdb.simulation.scenarios;
 
+import static dev.payoutdb.testsupport.SetUp.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.payoutdb.core.payout.Employers;
@@ -20,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dry run, a seal and the submission judge a row alike, and a file that is not admitted leaves nothing behind. */
 class PayableFileTest extends HoldScenario {
@@ -236,6 +238,27 @@ class PayableFileTest extends HoldScenario {
                 declareRun("fixes"),
                 List.of(early, ANN.createRow("fixes", "ann")),
                 "fix cannot replace");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An admitted replacement does not reserve its original",
+            withExceptions = AssertionError.class)
+    void admitsOnlyOneFileThatReplacesAFailedPayout() {
+        runSetUp(() -> {
+            startPayroll(1);
+            String key = payAndReturn("january", BOB);
+            assertThat(runClient(createClient(List.of(
+                                            BOB.createRow("first", "first").withReplaces(key)))
+                                    .killAfterRows(0))
+                            .isAdmitted())
+                    .isTrue();
+        });
+
+        assertThat(runClient(createClient(
+                                List.of(BOB.createRow("second", "second").withReplaces(BOB.deriveKey("january")))))
+                        .isAdmitted())
+                .isFalse();
     }
 
     private Result<WrittenPayout> submitRequest(List<PayoutSubmission> rows) {
