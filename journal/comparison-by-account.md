@@ -49,6 +49,31 @@ A late worker whose joint account has the same holder's name still needs a confi
 - I dated files by the witnesses' time alone. It is as old as their last reply, so a run was listed before its own submission. The primary's clock now counts while it is within a minute of theirs.
 - A whole file that is sent again with added rows proves that those are further wages, as 0.6.1 assumed. But a corrected row can be added in the same way, so the stricter rule applies to it too.
 
+A model then tested the new rules on real processes, and paid twice in these ways. My random test had missed them, because all its runs had a period, and it returned only the newest payment of a wage.
+
+| Steps | Wrong assumption | Rule now |
+|---|---|---|
+| A returned wage is repaid in a run without a period, and then reissued. Or a killed file is rerun after such a run. | The row is always the later wage, so only its own lack of a period counts. | A later claim also collides if it had a finding about the row's original. |
+| Two copies of a wage both fail, and the older is replaced first. | That replacement is as old as its wage, so the younger copy has seen it. | Only a claim that itself precedes the original is exempt. |
+| A cancelled run had a wrong period, or carried another run's replacement. | The chain's first run is the wage's, and a matched correction needs none. | It is the chain's first run that is not cancelled, also for a match. |
+| A waived wage is repaid, and then reissued. | The waiver covers later files. | Both wages' files must have it. |
+| Accounts are renumbered, and a worker is added under the old one. | Two accounts in any files make a destination shared. | They must be in one file. |
+| One file has `00417` and `417`. | Within a file, the exact ID suffices. | The normal form counts there too. |
+
+It also found a wrong refusal: the reissue of a file without a run had lost that file's period. Each case is now in `RepeatedWageTest`.
+
+## Cost
+
+A row costs one more read and one more write. These are dry runs on one shard, whose processes shared four cores with other work at a load average of about 200. The two versions ran once each, and not alternately, so a difference of 20% means nothing.
+They predate the table above. No file of 1.5 million rows was measured, and no account with a long history.
+
+| Rows | The primary's CPU time in 0.7.0 | Now |
+|---|---|---|
+| 10, the second and third of three | 0.73 and 0.70 s | 0.77 and 0.50 s |
+| 100,000 | 7.6 and 7.9 s | 7.3 and 9.5 s |
+
+The times for 10 rows include the node's background work while the client starts. A row reads at most 13 lists of bounded length for its account and destination, whatever their history.
+
 ## The test
 
 `WageComparisonDifferentialTest` compares the findings of random files with an exhaustive comparison that is written from the manual's table, with accounts and destinations that overflow into the lists.

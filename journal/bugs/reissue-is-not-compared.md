@@ -7,7 +7,7 @@
 **Cause.** A reissue has no run in its request, so it never reached the home shard.
 
 **Fix.** The router sends reissues to the home shard, also in a dry run. `ReissueAdmitter` compares each like a replacement, and indexes it. A refused one can be paid with `replaces` and a confirmation.
-It keeps the waiver of its wage's file. A payout without a file or a run is still protected only by its key, and so is its reissue.
+It passes if the files of both wages had waived the finding. A payout without a file or a run is still protected only by its key, and so is its reissue.
 
 **Rejected.** Sealing the reissues as an implicit file. One finding would refuse 10,000 unrelated reissues, and a threshold would hold them.
 

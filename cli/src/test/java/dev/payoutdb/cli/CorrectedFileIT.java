@@ -173,7 +173,7 @@ class CorrectedFileIT extends AbstractPayFileTest {
         JsonNode report = assertRefusal("cancelled_run", "~b", "fixed-a,w1,9.50", options);
         payRows(0, "fixed-a,w1,9.50", appendArguments(options, formatConfirmation(report)));
         assertRefusal(ANY_KIND, "~", "again,w1,9.50", "--pay-run=~again", "--corrects=~a", "--corrects=~b");
-        payRows(0, "fixed-b,w1,1.25", "--pay-run=~fixed-b", "--corrects=~b");
+        payRows(0, "fixed-b,w1,1.25", "--pay-run=~fixed-b", "--corrects=~b", "--allow-repeated-wages");
         assertWages("w1=9.50 w1=1.25 w2=9.50");
     }
 

@@ -437,6 +437,88 @@ class RepeatedWageTest extends RepeatedWageScenario {
     }
 
     @Test
+    void refusesAReissueAfterARepaymentWithoutAPeriodDespiteTheOriginalsWaiver() {
+        startPayroll(1);
+        pay(declareJanuary("january").setAllowRepeatedWages(true), ANN, BOB);
+        returnPayment(ANN.deriveKey("january"));
+        returnPayment(BOB.deriveKey("january"));
+        payAndConfirm(declareRun("returns"), createRows("returns", List.of(ANN, BOB.withAmount(1))));
+        advanceClocks(10 * DAY_MS);
+
+        assertError(tryReissue(ANN.deriveKey("january")), ErrorCode.PRECONDITION_FAILED);
+        assertError(tryReissue(BOB.deriveKey("january")), ErrorCode.PRECONDITION_FAILED);
+    }
+
+    @Test
+    void refusesAReissueAfterTheReplacementOfAnEarlierCopy() {
+        startPayroll(1);
+        pay(declareJanuary("january"), BOB);
+        returnPayment(BOB.deriveKey("january"));
+        payAndConfirm(declareJanuary("retry"), createRows("retry", List.of(BOB)));
+        returnPayment(BOB.deriveKey("retry"));
+        payAndConfirm(
+                declareRun("january"),
+                List.of(BOB.createRow("january", "again").withReplaces(BOB.deriveKey("january"))));
+
+        assertError(tryReissue(BOB.deriveKey("retry")), ErrorCode.PRECONDITION_FAILED);
+    }
+
+    @Test
+    void comparesACorrectedReplacementInItsOriginalsRun() {
+        startPayroll(1);
+        pay(declareJanuary("january"), BOB);
+        returnPayment(BOB.deriveKey("january"));
+        setOutboxesPaused(true);
+        payRows(
+                declareRun("february", 32, 59, RunType.REGULAR),
+                BOB.createRow("february", "carried").withReplaces(BOB.deriveKey("january")));
+        cancelRun("february");
+        setOutboxesPaused(false);
+        payAndConfirm(declareRun("january").setAddRows(true), List.of(BOB.createRow("january", "added")));
+
+        assertFindings(tryPay(declareCorrection("v2", "february"), BOB), Kind.REPEATED_WAGE);
+    }
+
+    @Test
+    void comparesACorrectionsReissueInTheCorrectedPeriod() {
+        startPayroll(1);
+        setOutboxesPaused(true);
+        pay(declareRun("wrong", 32, 59, RunType.REGULAR), BOB);
+        cancelRun("wrong");
+        setOutboxesPaused(false);
+        pay(declareJanuary("v2").addCorrects("wrong"), BOB);
+        returnPayment(BOB.deriveKey("v2"));
+        payAndConfirm(declareJanuary("returns"), createRows("returns", List.of(BOB)));
+
+        assertError(tryReissue(BOB.deriveKey("v2")), ErrorCode.PRECONDITION_FAILED);
+    }
+
+    @Test
+    void givesAReissueThePeriodOfAFileWithoutARun() {
+        startPayroll(1);
+        payRows(declareJanuary(""), BOB.createRow("", "first"));
+        returnPayment("first");
+        reissuePayout("first");
+
+        payRows(declareRun("", 32, 59, RunType.REGULAR), BOB.createRow("", "second"));
+    }
+
+    @Test
+    void refusesAWorkerUnderAnEarlierOrARespelledAccount() {
+        startPayroll(1);
+        pay(declareJanuary("january"), BOB);
+        pay(declareRun("february", 32, 59, RunType.REGULAR), BOB.withAccountId("renumbered"));
+
+        assertFindings(tryPay(declareRun("february").setAddRows(true), BOB.withAmount(1)), Kind.REPEATED_WAGE);
+        assertFindings(
+                tryPayRows(
+                        declareRun(""),
+                        ANN.withAccountId("00417").createRow("", "first"),
+                        ANN.withAccountId("417").createRow("", "second")),
+                Kind.REPEATED_WAGE);
+    }
+
+    @Test
     void decidesManyRunsWithOneWageInLinearWork() {
         startPayroll(1);
         List<PayoutSubmission> rows = IntStream.range(0, 40)

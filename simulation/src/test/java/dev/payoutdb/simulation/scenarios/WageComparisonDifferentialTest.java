@@ -153,7 +153,7 @@ class WageComparisonDifferentialTest extends RepeatedWageScenario {
             return false;
         }
         if (row.fileIndex() == other.fileIndex()) {
-            return row.wage().equals(other.wage());
+            return hasAccount && hasDestination && hasSplit && isEqual;
         }
         if (row.declaration().getPayRunId().equals(other.declaration().getPayRunId())) {
             return hasAccount ? hasSplit || isEqual : hasDestination && hasSplit && (isEqual || mayBeRenamed);

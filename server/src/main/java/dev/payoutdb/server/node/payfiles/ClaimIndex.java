@@ -11,9 +11,11 @@ import dev.payoutdb.core.proto.WageClaimList;
 import dev.payoutdb.core.topology.Setting;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -191,7 +193,11 @@ final class ClaimIndex {
                 book.getTermKey("wage", wage),
                 book.getTermKey("run", wage, getGroup(claim), claim.getSplit()),
                 book.getTermKey(
-                        "file", wage, Long.toString(claim.getFileNumber()), claim.getSplit(), claim.getAccountId()),
+                        "file",
+                        wage,
+                        Long.toString(claim.getFileNumber()),
+                        claim.getSplit(),
+                        WageClaims.normalizeAccountId(claim)),
                 book.getTermKey("spelling", destination, Long.toString(claim.getSpellingHash())));
         if (!claim.getOriginalPayRunId().isEmpty()
                 && !claim.getOriginalPayRunId().equals(getGroup(claim))) {
@@ -277,15 +283,16 @@ final class ClaimIndex {
 
     /**
      * Returns whether {@code other} may be the wage of the worker of {@code row}, under another account. It is not if the holders differ,
-     * if their destination serves several accounts, or if it is a deduction from a greater deposit.
+     * if one file has paid their destination for several accounts, or if it is a deduction from a greater deposit.
      */
     boolean mayBeRenamed(WageClaim row, WageClaim other, Candidates candidates) {
+        Map<Long, String> accountIdsByFile = new HashMap<>();
         return mayHaveSameHolder(row, other)
                 && candidates.destination().inline().live().stream()
-                        .noneMatch(third -> book.isAdmitted(third)
-                                && mayHaveSameHolder(row, third)
-                                && !third.getAccountId().equals(other.getAccountId())
-                                && !third.getIdempotencyKey().equals(row.getIdempotencyKey()))
+                        .filter(claim -> book.isAdmitted(claim) && mayHaveSameHolder(row, claim))
+                        .allMatch(claim -> accountIdsByFile
+                                .computeIfAbsent(claim.getFileNumber(), _ -> claim.getAccountId())
+                                .equals(claim.getAccountId()))
                 && readAccount(other).inline().live().stream()
                         .noneMatch(deposit -> deposit.getFileNumber() == other.getFileNumber()
                                 && deposit.getAmountMinor() > other.getAmountMinor());

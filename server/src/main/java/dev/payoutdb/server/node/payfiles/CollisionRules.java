@@ -8,8 +8,11 @@ import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.StoredPayFile;
 import dev.payoutdb.core.proto.StoredPayFile.Origin;
 import dev.payoutdb.core.proto.WageClaim;
+import dev.payoutdb.core.proto.WageReply.Wage;
+import dev.payoutdb.core.topology.Setting;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ final class CollisionRules {
     }
 
     private final PayFileBook book;
+    private final long duplicateWindowMs;
     private final WageClaim row;
     private final String accountForm;
     private final Predicate<WageClaim> isInWindow;
@@ -35,9 +39,9 @@ final class CollisionRules {
      * @param isInWindow whether a claim's pay time is closer to the row's than {@code duplicate_window_ms}
      * @param mayBeRenamed whether a claim with the row's destination may be the row's worker under another account
      */
-    CollisionRules(
-            PayFileBook book, WageClaim row, Predicate<WageClaim> isInWindow, Predicate<WageClaim> mayBeRenamed) {
-        this.book = book;
+    CollisionRules(Home home, WageClaim row, Predicate<WageClaim> isInWindow, Predicate<WageClaim> mayBeRenamed) {
+        book = home.book();
+        duplicateWindowMs = home.context().getSetting(Setting.DUPLICATE_WINDOW_MS);
         this.row = row;
         this.isInWindow = isInWindow;
         this.mayBeRenamed = mayBeRenamed;
@@ -71,10 +75,7 @@ final class CollisionRules {
     boolean isRepeatedWage(WageClaim other) {
         Overlap same = compareFields(other);
         if (row.getFileNumber() == other.getFileNumber() || getWageFileNumber(row) == getWageFileNumber(other)) {
-            return same.destination()
-                    && same.split()
-                    && same.amount()
-                    && row.getAccountId().equals(other.getAccountId());
+            return same.account() && same.destination() && same.split() && same.amount();
         }
         if (sharesRun(other)) {
             return isRepeatedWithinRun(other, same);
@@ -88,8 +89,7 @@ final class CollisionRules {
         }
         // A replacement is a payment of its file's period, and a wage of its original's.
         return isRepeatedAcrossRuns(other, same, findPeriod(row), findPeriod(other))
-                || ((!row.getOriginalPayRunId().isEmpty()
-                                || !other.getOriginalPayRunId().isEmpty())
+                || ((!row.getReplaces().isEmpty() || !other.getReplaces().isEmpty())
                         && isRepeatedAcrossRuns(other, same, findWagePeriod(row), findWagePeriod(other)));
     }
 
@@ -136,20 +136,33 @@ final class CollisionRules {
             return overlaps(period, otherPeriod)
                     && (same.isEqualWage() || (period.getRunType() == RunType.REGULAR && mayBeChanged));
         }
-        if (period == null && isAmbiguous() && !precedesOriginal(other)) {
+        if (row.getWageFileNumber() != 0 && !precedesOriginal(other) && mayRepeatOriginal(other, same, otherPeriod)) {
+            return true;
+        }
+        if (period == null && isAmbiguous(row) && !precedesOriginal(other)) {
             return same.isEqualWage() || (same.account() && isInWindow.test(other));
         }
         return (same.isEqualWage() && isInWindow.test(other))
                 || (period == null && same.account() && same.split() && hasSameDate(other));
     }
 
+    /** Returns whether {@code other}, which is later than the row's wage, had a finding about it for lack of a period. */
+    private boolean mayRepeatOriginal(WageClaim other, Overlap same, @Nullable PayPeriod otherPeriod) {
+        boolean isNearOriginal = Math.abs(FileHold.getPlannedTimeMs(book.getFile(other))
+                        - FileHold.getPlannedTimeMs(book.getFile(row.getWageFileNumber())))
+                < duplicateWindowMs;
+        return otherPeriod == null && isAmbiguous(other)
+                ? same.isEqualWage() || (same.account() && (isNearOriginal || isInWindow.test(other)))
+                : same.isEqualWage() && isNearOriginal;
+    }
+
     /** Returns whether the wage was declared without a date. An undeclared request can state no period, so it is not ambiguous. */
-    private boolean isAmbiguous() {
-        StoredPayFile wageFile = book.getFile(getWageFileNumber(row));
+    private boolean isAmbiguous(WageClaim claim) {
+        StoredPayFile wageFile = book.getFile(getWageFileNumber(claim));
         return wageFile.getOrigin() == Origin.DECLARED
                 && wageFile.getReleaseAtMs() == 0
                 && !wageFile.getDeclaration().getSalvaged()
-                && (row.getReplaces().isEmpty() || row.getWageFileNumber() != 0);
+                && (claim.getReplaces().isEmpty() || claim.getWageFileNumber() != 0);
     }
 
     private boolean hasSameDate(WageClaim other) {
@@ -181,11 +194,20 @@ final class CollisionRules {
             return false;
         }
         StoredPayFile wageFile = book.getFile(row.getWageFileNumber());
-        StoredPayFile otherFile = book.getFile(getWageFileNumber(other));
+        StoredPayFile otherFile = book.getFile(other);
         return wageFile.getOrigin() != Origin.REBUILT
                 && otherFile.getState() == StoredPayFile.State.ADMITTED
-                && (wageFile.getId().equals(otherFile.getId())
+                && (row.getWageFileNumber() == getWageFileNumber(other)
                         || otherFile.getReleasedAtMs() < wageFile.getReleasedAtMs());
+    }
+
+    /** Returns the first run of {@code chain} that is not cancelled. A cancelled one may have had a wrong period. */
+    static Optional<String> findWageRunId(PayFileBook book, List<Wage> chain) {
+        return chain.stream()
+                .map(Wage::getPayRunId)
+                .dropWhile(payRunId -> book.getRun(payRunId).hasCancelledBy())
+                .findFirst()
+                .filter(payRunId -> !payRunId.isEmpty());
     }
 
     static long getWageFileNumber(WageClaim claim) {
@@ -197,9 +219,7 @@ final class CollisionRules {
     }
 
     private @Nullable PayPeriod findWagePeriod(WageClaim claim) {
-        return book.getRun(claim.getOriginalPayRunId()).hasPeriod()
-                ? book.getRun(claim.getOriginalPayRunId()).getPeriod()
-                : findPeriod(claim);
+        return book.findWagePeriod(claim).orElseGet(() -> findPeriod(claim));
     }
 
     private static boolean overlaps(PayPeriod period, PayPeriod otherPeriod) {

@@ -31,7 +31,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** One employer's rows of the home table. docs/formats.md lists them. */
 final class PayFileBook {
@@ -192,13 +191,23 @@ final class PayFileBook {
     /** Returns the period of the claim's file. Else that of its run, which a later file may have stated, or of the wage that it replaces. */
     Optional<PayPeriod> findPeriod(WageClaim claim) {
         PayFileDeclaration declaration = getFile(claim).getDeclaration();
-        return declaration.hasPeriod()
-                ? Optional.of(declaration.getPeriod())
-                : Stream.of(declaration.getPayRunId(), claim.getOriginalPayRunId())
-                        .map(this::getRun)
-                        .filter(StoredRunFiles::hasPeriod)
-                        .findFirst()
-                        .map(StoredRunFiles::getPeriod);
+        if (declaration.hasPeriod()) {
+            return Optional.of(declaration.getPeriod());
+        }
+        StoredRunFiles run = getRun(declaration.getPayRunId());
+        return run.hasPeriod() ? Optional.of(run.getPeriod()) : findWagePeriod(claim);
+    }
+
+    /** Returns the period of the wage that {@code claim} replaces: that of its run, or of its file if it has no run. */
+    Optional<PayPeriod> findWagePeriod(WageClaim claim) {
+        if (!claim.getOriginalPayRunId().isEmpty() || claim.getWageFileNumber() == 0) {
+            return Optional.of(getRun(claim.getOriginalPayRunId()))
+                    .filter(StoredRunFiles::hasPeriod)
+                    .map(StoredRunFiles::getPeriod);
+        }
+        return Optional.of(getFile(claim.getWageFileNumber()).getDeclaration())
+                .filter(declaration -> declaration.getPayRunId().isEmpty() && declaration.hasPeriod())
+                .map(PayFileDeclaration::getPeriod);
     }
 
     /** Returns the hold of an admitted claim, which has the ID 0 if there is none. */

@@ -128,7 +128,8 @@ final class ReissueAdmitter {
         List<WageClaim> chain = Lists.transform(result.getChainList(), Wage::getClaim);
         List<String> keys = Lists.transform(chain, WageClaim::getIdempotencyKey);
         long wageFileNumber = index.findWageFileNumber(keys);
-        String payRunId = result.getChain(0).getPayRunId();
+        String payRunId = CollisionRules.findWageRunId(book, result.getChainList())
+                .orElse(result.getChain(0).getPayRunId());
         // A stored reissue is a replay, and a payout without a file or a run is protected only by its key.
         if (result.hasStoredReplaces() || (wageFileNumber == 0 && payRunId.isEmpty())) {
             return;
@@ -149,14 +150,11 @@ final class ReissueAdmitter {
                 .add(new Reissue(requestIndex, claim, chain));
     }
 
-    /** {@code reissues} have one wage file, whose waiver they keep. */
+    /** @param reissues have one wage file */
     private void admitReissues(List<Reissue> reissues) {
-        boolean isWaived = book.getFile(reissues.getFirst().claim().getWageFileNumber())
-                .getDeclaration()
-                .getAllowRepeatedWages();
         List<WageClaim> admitted = new ArrayList<>();
         for (Reissue reissue : reissues) {
-            if (compareReissue(reissue, isWaived)) {
+            if (compareReissue(reissue)) {
                 admitted.add(reissue.claim());
             }
         }
@@ -179,12 +177,19 @@ final class ReissueAdmitter {
         }
     }
 
+    /** A sender who waives the finding for all its wages has stated that they are distinct. */
+    private boolean wasWaived(WageClaim claim) {
+        return book.getFile(CollisionRules.getWageFileNumber(claim))
+                .getDeclaration()
+                .getAllowRepeatedWages();
+    }
+
     /** Returns whether {@code reissue} is admitted. */
-    private boolean compareReissue(Reissue reissue, boolean isWaived) {
+    private boolean compareReissue(Reissue reissue) {
         WageClaim claim = reissue.claim();
         Candidates candidates = index.readCandidates(claim);
         CollisionRules rules = new CollisionRules(
-                book, claim, payTime::isInWindow, other -> index.mayBeRenamed(claim, other, candidates));
+                home, claim, payTime::isInWindow, other -> index.mayBeRenamed(claim, other, candidates));
         List<String> chainKeys = Lists.transform(reissue.chain(), WageClaim::getIdempotencyKey);
         List<WageClaim> repeated = candidates.listClaims().stream()
                 .filter(other -> !CollisionRules.isInChain(claim, chainKeys, other)
@@ -192,7 +197,7 @@ final class ReissueAdmitter {
                         && rules.isRepeatedWage(other))
                 .toList();
         WageClaim newest = repeated.stream()
-                .filter(other -> !isWaived && book.isAdmitted(other))
+                .filter(other -> book.isAdmitted(other) && !(wasWaived(claim) && wasWaived(other)))
                 .max(Comparator.comparingLong(WageClaim::getFileNumber))
                 .orElse(null);
         if (newest != null) {

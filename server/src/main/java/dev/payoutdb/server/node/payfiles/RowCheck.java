@@ -248,7 +248,8 @@ final class RowCheck {
             claim = claim.toBuilder()
                     .setIsAmendment(amended != null)
                     .setIsRejected(!replacementRefusal.isEmpty())
-                    .setOriginalPayRunId(chain.isEmpty() ? "" : chain.getFirst().getPayRunId())
+                    .setOriginalPayRunId(CollisionRules.findWageRunId(book, chain)
+                            .orElse(chain.isEmpty() ? "" : chain.getFirst().getPayRunId()))
                     .build();
             joinChain(chain.stream().map(Wage::getClaim));
             chainRunIds = new HashSet<>(Lists.transform(chain, Wage::getPayRunId));
@@ -273,6 +274,8 @@ final class RowCheck {
             String originalKey = match.original().getIdempotencyKey();
             claim = claim.toBuilder()
                     .setWageKey(home.corrections().getWageKey(originalKey))
+                    .setOriginalPayRunId(
+                            CollisionRules.findWageRunId(book, chain).orElse(""))
                     .build();
             linkCorrection(match, result);
             findRivalCorrections(originalKey);
@@ -497,7 +500,7 @@ final class RowCheck {
 
     private CollisionRules createRules(WageClaim compared, Candidates candidates) {
         return new CollisionRules(
-                book,
+                home,
                 compared,
                 attempt.getHold()::isInWindow,
                 other -> index.mayBeRenamed(compared, other, candidates));
