@@ -73,7 +73,7 @@ final class FileAcknowledgement {
         wasReportedPrematurely = log.getIndex().wasReportedPrematurely(file.getNumber());
         try (InputStream input = rail.archive()
                 .openObject(file.getName())
-                .orElseThrow(() -> new IOException("The archive has lost " + file.getName()))) {
+                .orElseThrow(() -> new ReportException("the archive has lost " + file.getName()))) {
             Optional<String> mismatch = NachaReader.readEntries(rail.lease().renewWhileReading(input), this::addEntry);
             if (mismatch.isPresent()) {
                 throw new ReportException(

@@ -47,8 +47,8 @@ final class FileSender {
         /** Records every report that the bank has now. */
         void listReports() throws IOException;
 
-        /** Also imports them, and keeps the lease. */
-        void importReports() throws IOException;
+        /** Also imports them, and keeps the lease. Returns whether none is unusable. */
+        boolean importReports() throws IOException;
     }
 
     private final Rail rail;
@@ -116,11 +116,9 @@ final class FileSender {
                 Set.of(),
                 replacements::addEntry);
         long endOrdinal = firstOrdinal + layout.getEntryCount();
-        if (replacements.hasEntries()) {
-            reports.importReports();
-        }
+        boolean hasUnusableReport = replacements.hasEntries() && !reports.importReports();
         // Only the holder of the lease imports, so this is still true at each append below.
-        Map<Long, Receipt> withdrawals = replacements.createWithdrawals();
+        Map<Long, Receipt> withdrawals = replacements.createWithdrawals(hasUnusableReport);
         if (!withdrawals.isEmpty()) {
             layout = createLayout(createdAt, firstOrdinal, endOrdinal, withdrawals.keySet(), (_, _) -> {});
         }

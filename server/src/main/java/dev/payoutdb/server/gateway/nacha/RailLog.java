@@ -366,6 +366,10 @@ final class RailLog {
         }
     }
 
+    long readCreatedAtMs(long segmentNumber) throws IOException {
+        return segments.readSegment(segmentNumber).getCreatedAtMs();
+    }
+
     /** Returns the payout as it was submitted. */
     static PayoutRequest parsePayout(Receipt acceptance) {
         PayoutRequest payout = Protos.parse(PayoutRequest.parser(), acceptance.getBody());

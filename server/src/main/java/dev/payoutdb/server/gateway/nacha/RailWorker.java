@@ -134,9 +134,10 @@ final class RailWorker {
                 }
 
                 @Override
-                public void importReports() throws IOException {
+                public boolean importReports() throws IOException {
                     boolean _ = collector.collectReports(() -> true);
                     importer.importReports(() -> true);
+                    return importer.listProblems().isEmpty();
                 }
             });
         }

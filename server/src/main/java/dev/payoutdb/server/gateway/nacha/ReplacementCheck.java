@@ -61,8 +61,8 @@ final class ReplacementCheck {
         return !replacementsByOrdinal.isEmpty();
     }
 
-    /** Returns a decline for each entry that must stay out of the file, by its ordinal. */
-    Map<Long, Receipt> createWithdrawals() throws IOException {
+    /** Returns a decline for each entry that must stay out of the file, by its ordinal. An unusable report may concern any. */
+    Map<Long, Receipt> createWithdrawals(boolean hasUnusableReport) throws IOException {
         Map<Long, Receipt> withdrawals = new LinkedHashMap<>();
         if (!hasEntries()) {
             return withdrawals;
@@ -70,7 +70,7 @@ final class ReplacementCheck {
         readChains();
         readOpenReports();
         LongStream ordinals = replacementsByOrdinal.entrySet().stream()
-                .filter(entry -> isChainDisputed(entry.getValue()))
+                .filter(entry -> hasUnusableReport || isChainDisputed(entry.getValue()))
                 .mapToLong(Map.Entry::getKey);
         rail.log().visitEntries(ordinals, (ordinal, acceptance) -> {
             withdrawals.put(
@@ -146,10 +146,15 @@ final class ReplacementCheck {
 
     private boolean isDisputedAfter(String key, long segmentNumber) {
         Set<String> receiptIds = new HashSet<>();
+        boolean isReturned = receiptsByKey.get(key).stream()
+                .map(LoggedReceipt::receipt)
+                .anyMatch(receipt ->
+                        receipt.getDeclined() && !receipt.getReturnedReceiptId().isEmpty());
         for (LoggedReceipt logged : receiptsByKey.get(key)) {
             String receiptId = logged.receipt().getReceiptId();
-            // A payout that has failed can get a further receipt ID only from a conflict.
-            boolean isConflict = receiptIds.add(receiptId)
+            // A payout that has failed can get a further receipt ID only from a conflict. A settlement may follow its
+            // return.
+            boolean isConflict = (receiptIds.add(receiptId) || (logged.receipt().hasTrace() && !isReturned))
                     && logged.segmentNumber() > segmentNumber
                     && !logged.receipt().hasChangeNotice();
             if (isConflict

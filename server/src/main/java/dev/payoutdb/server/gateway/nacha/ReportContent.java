@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -103,22 +104,36 @@ final class ReportContent {
         return findSubjects(references).flatMapToLong(subject -> references.parseOrdinal(subject).stream());
     }
 
-    /** Returns whether this has every reference, file, addenda and status of {@code earlier} that could stop a replacement. */
+    boolean hasSubject(BankReferences references) {
+        return findSubjects(references).findAny().isPresent();
+    }
+
+    /** Returns whether this continues {@code earlier}, or has what each of its lines says that could stop a replacement. */
     boolean hasSubjectsOf(ReportContent earlier, BankReferences references) {
-        long[] hashes = findSubjects(references)
-                .mapToLong(ReportContent::hashText)
-                .sorted()
-                .toArray();
-        return earlier.findSubjects(references)
-                .allMatch(subject -> Arrays.binarySearch(hashes, hashText(subject)) >= 0);
+        if (decodeText().startsWith(earlier.decodeText())) {
+            return true;
+        }
+        long[] hashes = hashLineSubjects(references).sorted().toArray();
+        return earlier.hashLineSubjects(references).allMatch(hash -> Arrays.binarySearch(hashes, hash) >= 0);
+    }
+
+    private LongStream hashLineSubjects(BankReferences references) {
+        Pattern pattern = compileSubjectPattern(references);
+        return decodeText()
+                .lines()
+                .map(line ->
+                        pattern.matcher(line).results().map(MatchResult::group).collect(Collectors.joining(" ")))
+                .filter(subjects -> !subjects.isEmpty())
+                .mapToLong(ReportContent::hashText);
     }
 
     private Stream<String> findSubjects(BankReferences references) {
+        return compileSubjectPattern(references).matcher(decodeText()).results().map(MatchResult::group);
+    }
+
+    private static Pattern compileSubjectPattern(BankReferences references) {
         return Pattern.compile(
-                        references.getPrefix() + "(?:[0-9]{12}|-[0-9]{8})|7(?:99R|98C)[0-9]{17}|(?i:settled|duplicate)")
-                .matcher(decodeText())
-                .results()
-                .map(MatchResult::group);
+                references.getPrefix() + "(?:[0-9]{12}|-[0-9]{8})|7(?:99R|98C)[0-9]{17}|(?i:settled|duplicate)");
     }
 
     private static long hashText(String text) {

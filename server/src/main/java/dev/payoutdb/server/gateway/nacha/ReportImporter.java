@@ -25,6 +25,9 @@ final class ReportImporter {
     private static final Logger LOG = LoggerFactory.getLogger(ReportImporter.class);
     private static final int SEGMENT_RECEIPT_COUNT = 10_000;
 
+    /** A later report of the same name counts as the same upload for this long. */
+    private static final long MAX_UPLOAD_DURATION_MS = 600_000;
+
     /** An acknowledgement is checked again after another was imported, because it may have overtaken a rejection. */
     private record Refusal(String cause, long acknowledgementCount) {}
 
@@ -222,12 +225,18 @@ final class ReportImporter {
 
     /** A bank may use one name every day, so a later report replaces an earlier one only if it lacks nothing that is known of that. */
     private boolean isReplacedBy(ReportDelivery earlier, ReportDelivery later) throws IOException {
+        boolean isSameUpload = rail.log().readCreatedAtMs(later.getSegmentNumber())
+                        - rail.log().readCreatedAtMs(earlier.getSegmentNumber())
+                <= MAX_UPLOAD_DURATION_MS;
         if (earlier.getContentHash().isEmpty()) {
-            return later.getSizeBytes() >= earlier.getSizeBytes();
+            return isSameUpload && later.getSizeBytes() >= earlier.getSizeBytes();
         }
         try {
-            return store.readContent(later)
-                    .hasSubjectsOf(store.readContent(earlier), rail.log().getReferences());
+            BankReferences references = rail.log().getReferences();
+            ReportContent content = store.readContent(earlier);
+            return content.findOtherFormat().isEmpty()
+                    && (isSameUpload || content.hasSubject(references))
+                    && store.readContent(later).hasSubjectsOf(content, references);
         } catch (ReportException _) {
             return false;
         }

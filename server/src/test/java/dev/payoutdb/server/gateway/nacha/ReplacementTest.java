@@ -39,7 +39,7 @@ class ReplacementTest extends ReportScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"R68,0,true", "R68,20,true", "R03,0,true", "R23,0,false", "C01,0,false"})
+    @CsvSource({"R68,0,true", "R68,20,true", "R68,80,true", "R03,0,true", "R23,0,false", "C01,0,false"})
     void withdrawsAQueuedReplacementIfALaterReportDisputesItsOriginal(String code, int cutLength, boolean isWithdrawn)
             throws IOException {
         PayoutRequest.Builder replacement = fixture.createPayout("acme").setReplaces(ORIGINAL_KEY);
@@ -102,6 +102,21 @@ class ReplacementTest extends ReportScenario {
         });
 
         assertThat(listLaterArrivals()).isEmpty();
+    }
+
+    @Test
+    void withdrawsAReplacementWhoseOriginalSettlesAfterAReviewedConflict() throws IOException {
+        PayoutRequest.Builder original = fixture.createPayout("acme");
+        submitPayouts(original);
+        runStepAfter(2_000);
+        importReport("duplicate.ach", FakeBank.formatReturn(listLaterArrivals().getFirst(), "21", "R24"));
+        PayoutRequest.Builder replacement = fixture.createPayout("acme").setReplaces(original.getIdempotencyKey());
+        submitPayouts(replacement);
+
+        fixture.bank.addReport("2.csv", FakeBank.formatAcknowledgement(listLaterArrivals(), "settled", "", "", ""));
+        runStepAfter(2_000);
+
+        assertThat(listCodes(replacement)).containsExactly("original_disputed");
     }
 
     @Test

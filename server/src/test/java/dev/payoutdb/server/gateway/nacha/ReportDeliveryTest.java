@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first entry is returned, and a replacement may be sent only while no report could hide the dishonor of that return. */
@@ -81,6 +82,36 @@ class ReportDeliveryTest extends ReportScenario {
         assertThat(importReport("returns.ach", formatReturnFile(0, "R23"))).isEmpty();
 
         assertReleased();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',86400000", "'-----BEGIN PGP MESSAGE-----',0"})
+    void takesNoOtherReportOfTheSameNameForOneThatShowsNothing(String content, long delayMs) throws IOException {
+        importReport("daily.ach", content);
+        fixture.sleep(delayMs);
+
+        assertThat(importResults("daily.ach", formatReturnFile(1, "R03"))).containsExactly("returned");
+
+        assertBlocked("daily.ach");
+    }
+
+    @Test
+    void takesNoSettlementOfAnotherEntryForAnUnusableOne() throws IOException {
+        importReport("daily.csv", HEADER + formatRow("settled", "entry", 0).replace("2027-01-15", "1/11/2027"));
+
+        importReport("daily.csv", HEADER + formatRow("accepted", "entry", 0) + formatRow("settled", "entry", 1));
+
+        assertBlocked("daily.csv");
+    }
+
+    @Test
+    void importsOtherReportsIfTheArchiveHasLostAnAcknowledgedFile() throws IOException {
+        fixture.objects.remove(entries.getFirst().fileName());
+        importReport("accepted.csv", formatFileReport("accepted"));
+
+        assertThat(importResults("daily.ach", dishonor)).containsExactly("conflict");
+
+        assertBlocked("accepted.csv", "has lost");
     }
 
     @Test
