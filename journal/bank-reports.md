@@ -13,7 +13,7 @@ by a repetition of imported content, by a replacement or by a dismissal. No fail
 | Question | Options | Choice |
 |---|---|---|
 | Who downloads? | Take the lease first; anyone | Anyone. A lease can expire during a download, so the bytes must be archivable without it anyway. |
-| What ends a problem? | Any whole report of that name; only a report that the unusable one is a prefix of; one that has all its references, file names, addenda and settlements | The last. The first loses a cut `daily.ach` the next day, and the second refuses every correction. For a file that was empty or never read, nothing is known, so the name (and at least the size) decides. |
+| What ends a problem? | Any whole report of that name; only a report that the unusable one is a prefix of; one that has all its references, file names, addenda and settlements | The last. The first loses a cut `daily.ach` the next day, and the second refuses every correction. For a file that was empty or never read, nothing is known, so the name (and at least the size) decides, for 10 minutes. Our first version had no such limit, and compared single words instead of lines. A model then paid twice with the next day's report. |
 | How does an operator dismiss? | A command; a new option; an item of `ignored_reports` | The item. A command needs a path from the router to the adapter, and 0.7.0 refuses an unknown option, which would stop its gateways during an upgrade. The ID is random, so that an item never matches a later delivery. |
 | What does a bare name do? | Nothing; skip as before; bind to the first content | It silences only a file that cannot be a report. With "nothing", the upgrade would import reports that an operator had kept out. A binding needs a first content that a new gateway cannot know. |
 | A change with the same name, size and time | Read everything at each listing; read again only while the time is recent; compare the first and last records | Read files again within 5% of the time, each at intervals proportional to its age. A directory may have 100,000 files of 64 MiB. A "recent" time fails on a server that stamps the business date. In a large directory the change is thus found late, and a replacement may leave before that. |

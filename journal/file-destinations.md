@@ -41,9 +41,10 @@ Closing also frees the local index, whose lock had blocked the adapter of a bank
 
 ## A replacement at its cut-off
 
-The archive cannot know that an operator has reviewed a conflict, so it cannot judge a chain by itself. It judges only what arrived after the replacement was queued: a new receipt ID, or an open report that names an earlier payout.
+The archive cannot know that an operator has reviewed a conflict, so it cannot judge a chain by itself. It judges only what arrived after the replacement was queued: a new receipt ID, a settlement without a return, an open report that names an earlier payout, or any unusable report.
 Such an entry is declined in the segment that stages its file, so no gateway of any release sends it. Waiting instead is impossible, because files are ranges of ordinals.
-We first meant to withdraw every replacement while any report is open, but one unfinished upload at the cut-off would then fail them all.
+Our first version ignored an unusable report that names no earlier payout, because one unfinished upload at the cut-off fails all replacements. A model then paid twice with a cut, a compressed and an unmatched dishonor. A withdrawal costs only a reissue.
+It also paid twice with a settlement after a reviewed conflict, which has no new receipt ID. `ReplacementTest` has both.
 
 Limits: a dishonor is too late between the shard's last lookup and the queueing, and once the file is being uploaded. A conflict at another bank is not seen. Where the archive lacks a link of the chain, as after a cancellation, any new conflict of the account counts.
 After a rollback, 0.7.0 finds the acknowledgement of a file with a withdrawn entry unusable.
