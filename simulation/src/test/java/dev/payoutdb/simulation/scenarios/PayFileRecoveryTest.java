@@ -153,15 +153,15 @@ class PayFileRecoveryTest extends PayFileScenario {
 
     @SeededTest
     void asksAboutACorrectionOfAClosedRunWhoseFirstCorrectionHasNoLink(long seed) {
-        assertFindingAfterUnlinkedCorrection(seed, BOB);
+        assertFindingAfterUnlinkedCorrection(seed, BOB, Kind.CANCELLED_RUN, Kind.REPEATED_WAGE);
     }
 
     @SeededTest
     void asksAboutACorrectionOfAClosedRunWhoseUnlinkedCorrectionHasAnotherDestination(long seed) {
-        assertFindingAfterUnlinkedCorrection(seed, new Wage(BOB.accountId(), "", 9_000, "5550104"));
+        assertFindingAfterUnlinkedCorrection(seed, new Wage(BOB.accountId(), "", 9_000, "5550104"), Kind.CANCELLED_RUN);
     }
 
-    private void assertFindingAfterUnlinkedCorrection(long seed, Wage correctedWage) {
+    private void assertFindingAfterUnlinkedCorrection(long seed, Wage correctedWage, Kind... expectedKinds) {
         startLosingHomeRecords(seed);
         cancelPartlyPaidRun("january", CYD, BOB);
         write(createSession(), correctedWage.createRow("", "unlinked").request());
@@ -170,12 +170,12 @@ class PayFileRecoveryTest extends PayFileScenario {
         recoverHomeShard();
         advanceClocks(10 * DAY_MS);
 
-        assertFindings(tryPay(declareCorrection("v3", "january"), BOB), Kind.CANCELLED_RUN);
+        assertFindings(tryPay(declareCorrection("v3", "january"), BOB), expectedKinds);
         assertFindings(
                 runClient(createClient(
                         declareRun("v4"),
                         List.of(BOB.createRow("v4", "again").withReplaces(BOB.deriveKey("january"))))),
-                Kind.CANCELLED_RUN);
+                expectedKinds);
     }
 
     @SeededTest

@@ -151,7 +151,7 @@ final class CollisionRules {
         boolean isNearOriginal = Math.abs(FileHold.getPlannedTimeMs(book.getFile(other))
                         - FileHold.getPlannedTimeMs(book.getFile(row.getWageFileNumber())))
                 < duplicateWindowMs;
-        return otherPeriod == null && isAmbiguous(other)
+        return (otherPeriod == null && isAmbiguous(other))
                 ? same.isEqualWage() || (same.account() && (isNearOriginal || isInWindow.test(other)))
                 : same.isEqualWage() && isNearOriginal;
     }

@@ -172,7 +172,7 @@ final class PaymentClaims {
                         WageClaim payment = payments.get(index);
                         boolean isReservation = !request.getAreStopped()
                                 && Employers.matchesFilter(payment.getIdempotencyKey(), Employers.DEFAULT);
-                        if (isCheck || isReservation ? hasOtherOwner(payment) : !claimPayment(payment)) {
+                        if ((isCheck || isReservation) ? hasOtherOwner(payment) : !claimPayment(payment)) {
                             reply.addConflictIndexes(index);
                         } else if (!isCheck && isReservation) {
                             defaultRules.reserveKey(payment);
