@@ -18,6 +18,10 @@ A log that 0.7.0 has written must open too. Such a chunk is applied in parts of 
 
 **A wrong first version** blocked every operation while a chunk was partly applied. Transitions ask whether a payout may be cancelled, so 8,000 of 12,000 rows stayed pending on that node. The test caught it. Only the operations that damage blocks are blocked now.
 
+A first queue also needed a second turn to see that a run had ended. Under load, all 80 cancellations then finished together, after their timeout. A run's last page now ends it.
+
+The tester's script gave each account the same wage in 80 runs, which is now a finding. Its copy has one account for each payout, and is otherwise equal.
+
 **Cost.** A node that is killed within such a chunk must not go back to 0.7.0, which ignores the marker. That release could hardly apply the chunk anyway. A chunk now closes after 1,000 operator actions' rows, as it did after 1,000 records.
 
 **Tests.** `ConcurrentSweepTest`, `OversizedChunkTest`.

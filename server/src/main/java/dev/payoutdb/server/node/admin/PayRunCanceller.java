@@ -85,19 +85,22 @@ final class PayRunCanceller {
 
     private void sweepPage(Page page) {
         String payRunId = page.payRunId();
+        // One further entry shows whether another page follows, so that a small run does not wait for a second turn.
         List<IndexEntry> entries = hasSweepablePayout(payRunId)
-                ? state.getPayRuns().scanPayouts(payRunId, page.afterPosition(), KEYS_PER_RECORD)
+                ? state.getPayRuns().scanPayouts(payRunId, page.afterPosition(), KEYS_PER_RECORD + 1)
                 : List.of();
-        if (entries.isEmpty()) {
-            List<Runnable> waiters = requireNonNull(waitersByPayRun.remove(payRunId));
-            finishPage();
-            commitLog.awaitAllApplied(() -> waiters.forEach(Runnable::run));
-            return;
-        }
-        List<String> keys = entries.stream().map(IndexEntry::idempotencyKey).toList();
+        List<String> keys = entries.stream()
+                .limit(KEYS_PER_RECORD)
+                .map(IndexEntry::idempotencyKey)
+                .toList();
         ReadAhead.runWithPayouts(context.environment().loop(), state, keys, scope.guard(() -> {
             appendSweep(keys);
-            pages.add(new Page(payRunId, entries.getLast().position()));
+            if (entries.size() > KEYS_PER_RECORD) {
+                pages.add(new Page(payRunId, entries.get(KEYS_PER_RECORD - 1).position()));
+            } else {
+                List<Runnable> waiters = requireNonNull(waitersByPayRun.remove(payRunId));
+                commitLog.awaitAllApplied(() -> waiters.forEach(Runnable::run));
+            }
             finishPage();
         }));
     }
