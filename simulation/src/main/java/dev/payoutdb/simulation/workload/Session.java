@@ -114,8 +114,9 @@ public final class Session {
         List<PayoutRequest> requests =
                 submissions.stream().map(PayoutSubmission::request).toList();
         callRouter(OptionalLong.empty(), (target, demand) -> {
-            List<WriteHistory.Attempt> attempts = requests.stream()
-                    .map(request -> clients.writes.recordAttempt(request, isCorrection))
+            List<WriteHistory.Attempt> attempts = submissions.stream()
+                    .map(submission -> clients.writes.recordAttempt(
+                            submission.request(), !submission.payRunId().isEmpty(), isCorrection))
                     .toList();
             call.sendBatch(target, demand.options().token(), response -> {
                 checkBatchOrder(response.results());

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 
 /** Every write that a client has sent, and its answer. It checks both the answers and the log against that. */
 public final class WriteHistory {
+    private final SimulatedCluster cluster;
     private final ProtocolMonitor monitor;
     private final SimulatedBank bank;
     private final Map<String, List<Attempt>> attemptsByKey = new LinkedHashMap<>();
@@ -48,11 +49,13 @@ public final class WriteHistory {
     /** One item of one request. */
     static final class Attempt {
         private final PayoutRequest request;
+        private final boolean hasRun;
         private final boolean isCorrection;
         private boolean reportedNotCommitted;
 
-        private Attempt(PayoutRequest request, boolean isCorrection) {
+        private Attempt(PayoutRequest request, boolean hasRun, boolean isCorrection) {
             this.request = request;
+            this.hasRun = hasRun;
             this.isCorrection = isCorrection;
         }
 
@@ -65,6 +68,7 @@ public final class WriteHistory {
     }
 
     public WriteHistory(SimulatedCluster cluster) {
+        this.cluster = cluster;
         monitor = cluster.getMonitor();
         bank = cluster.getBank();
         for (int shard : cluster.getShards()) {
@@ -89,13 +93,13 @@ public final class WriteHistory {
         return acknowledgedRequests.containsKey(idempotencyKey);
     }
 
-    Attempt recordAttempt(PayoutRequest request, boolean isCorrection) {
+    Attempt recordAttempt(PayoutRequest request, boolean hasRun, boolean isCorrection) {
         List<Attempt> attempts = attemptsByKey.computeIfAbsent(request.getIdempotencyKey(), _ -> new ArrayList<>());
         // Other workloads repeat these requests without their run, which would bypass the checks of a file.
         if (attempts.isEmpty() && !WageAudit.isWage(request)) {
             firstRequests.add(request);
         }
-        attempts.add(new Attempt(request, isCorrection));
+        attempts.add(new Attempt(request, hasRun, isCorrection));
         return attempts.getLast();
     }
 
@@ -134,6 +138,15 @@ public final class WriteHistory {
                 key);
     }
 
+    /** After a loss of records, a run without a date is held too, and reserves its keys against requests without that run. */
+    private boolean mayBeReservedAfterLoss(Attempt attempt, RouterError error) {
+        return !attempt.hasRun
+                && error.field().equals("pay_run_id")
+                && getAttempts(attempt.request.getIdempotencyKey()).stream().anyMatch(other -> other.hasRun)
+                && cluster.getShards().stream()
+                        .anyMatch(shard -> !cluster.getModel(shard).hasWholeHistory());
+    }
+
     void recordFailure(Attempt attempt, RouterError error) {
         String key = attempt.request.getIdempotencyKey();
         attempt.reportedNotCommitted = !error.outcomeUnknown();
@@ -148,6 +161,7 @@ public final class WriteHistory {
                     getAttempts(key).stream().anyMatch(other -> !other.request.equals(attempt.request))
                             || bank.isForeign(key)
                             || (sealedDatedKeys.contains(key) && !attempt.request.hasSchedule())
+                            || mayBeReservedAfterLoss(attempt, error)
                             || isSentUnderOtherEmployer(attempt.request),
                     "false-conflict",
                     "key=%s conflicts although only one request has used it",
