@@ -2,20 +2,16 @@ package dev.payoutdb.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.simulation.cluster.ClusterImage;
 import dev.payoutdb.simulation.cluster.Machine;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** All disks are rolled back, and only the shard that is not the home has a receipt that reveals it. */
 class ClusterRollbackTest extends HoldScenario {
-    private static final String PAID_RUN_ID = IntStream.iterate(0, number -> number + 1)
-            .mapToObj(number -> "january-" + number)
-            .filter(runId -> SHARD_MAP.getClaimShard(BOB.deriveKey(runId)) == OTHER_SHARD)
-            .findFirst()
-            .orElseThrow();
-
     @SeededTest
     void restoresAShardThatHasLostOnlyACancellation(long seed) {
         rollBackCancellation(seed);
@@ -71,11 +67,7 @@ class ClusterRollbackTest extends HoldScenario {
 
         startMachines(listMachinesWithoutOtherShard(), 75_000);
 
-        String key = IntStream.iterate(0, number -> number + 1)
-                .mapToObj(number -> "wage-" + number)
-                .filter(candidate -> SHARD_MAP.getClaimShard(candidate) == HOME_SHARD)
-                .findFirst()
-                .orElseThrow();
+        String key = findName("wage-", name -> SHARD_MAP.getClaimShard(name) == HOME_SHARD);
         awaitReceipts(List.of(write(createSession(), ANN.createRow("", key).request())));
         startMachines(cluster.getNodes(OTHER_SHARD), 20_000);
     }
@@ -88,14 +80,27 @@ class ClusterRollbackTest extends HoldScenario {
         ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
         startMachines(cluster.getMachines(), 20_000);
         cancelRun("wrong");
-        payWithoutRun();
+        payOnOtherShard();
         cluster.runFor(3 * MINUTE_MS);
         image.restoreDisks();
     }
 
-    private void payWithoutRun() {
-        runClient(createClient(declareRun(""), List.of(BOB.createRow("", BOB.deriveKey(PAID_RUN_ID)))));
-        awaitState(BOB.deriveKey(PAID_RUN_ID), PayoutState.PAID);
+    /** The employer's home is the other shard too, so the home shard of the scheduled run finds no lost file. */
+    private void payOnOtherShard() {
+        String employer = findName("acme", name -> SHARD_MAP.getHomeShard(name) == OTHER_SHARD);
+        String prefix = Employers.getPrefix(employer);
+        String accountId = findName(prefix + "bob", name -> SHARD_MAP.getAccountShard(name) == OTHER_SHARD);
+        String key = findName(prefix + "wage", name -> SHARD_MAP.getClaimShard(name) == OTHER_SHARD);
+        payRows(List.of(BOB.withAccountId(accountId).createRow(prefix + "january", key)));
+        awaitState(key, PayoutState.PAID);
+    }
+
+    private static String findName(String prefix, Predicate<String> isSuitable) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> prefix + number)
+                .filter(isSuitable)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void assertRestoredWithoutPayment() {
