@@ -84,8 +84,8 @@ final class ClientRead {
     }
 
     /**
-     * A claim is first read at any staleness, and may be one that a forced failover has lost. So if its account lacks the payout, the
-     * claim is read again, as fresh as that absence.
+     * A claim is first read at any staleness, and may be one that a forced failover has lost. If this router cannot tell, and the
+     * claim's account lacks the payout, the claim is read again, as fresh as that absence.
      *
      * @param absentAccountId the account of the first claim, in the second read
      */
@@ -103,8 +103,10 @@ final class ClientRead {
                             callback.accept(createNotFound("No payout has this idempotency key."));
                             return;
                         }
+                        boolean mayBeLost =
+                                absentAccountId == null && !dispatcher.detectsForks(shardMap.getClaimShard(key));
                         readPayoutOfAccount(key, accountId, absenceMaxStalenessMs, payout -> {
-                            if (absentAccountId == null && isNotFound(payout)) {
+                            if (mayBeLost && isNotFound(payout)) {
                                 readPayoutThroughClaim(key, accountId, callback);
                             } else {
                                 callback.accept(payout);

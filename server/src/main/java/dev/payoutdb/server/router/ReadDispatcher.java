@@ -134,6 +134,11 @@ final class ReadDispatcher {
         return tokenPoints.stream().allMatch(directory.getHistory(shard)::contains);
     }
 
+    /** Returns whether the router knows the history of a serving primary of {@code shard}, and so discards a forked follower's answers. */
+    boolean detectsForks(int shard) {
+        return !directory.getHistory(shard).isMissing() && directory.findServingPrimary(shard) != null;
+    }
+
     void submit(ShardRead read) {
         long nowNanos = loop.nanoTime();
         ReadCache.Entry cached = ReadCache.isCacheable(read) ? cache.find(read, nowNanos) : null;
