@@ -27,7 +27,7 @@ final class RunAdmission implements RequestExecutor.PartCheck<PayoutRequest> {
     private final Map<String, List<PayoutRequest>> rowsByRun = new HashMap<>();
 
     /** The problem of each row that must not be sent. The other rows of a refused run are replays. */
-    private final Map<PayoutRequest, Problem> problemsByRow = new IdentityHashMap<>();
+    private final IdentityHashMap<PayoutRequest, Problem> problemsByRow = new IdentityHashMap<>();
 
     /** After one retry timeout, each further run would wait for its own. */
     private @Nullable Problem outage;

@@ -35,9 +35,6 @@ public final class AgreedFields {
     /** The value is the provider and its account, because the files name a new provider before it is committed. */
     private static final String BANK_ACCOUNT = "provider.bank_account_id";
 
-    /** Encloses a list, because an empty value is an absent field. */
-    private static final String LIST_FORMAT = "[%s]";
-
     private static final String SIGN_OFF = "sign_off";
     private static final String SETTING_PREFIX = "settings.";
     /** Followed by a node's name. The value is its site. */
@@ -171,8 +168,10 @@ public final class AgreedFields {
     }
 
     private static String formatList(Stream<String> items) {
-        return LIST_FORMAT.formatted(
-                items.map(item -> item.replace("%", "%25").replace(" ", "%20")).collect(Collectors.joining(" ")));
+        // The brackets keep an empty list apart from an absent field.
+        return "[%s]"
+                .formatted(items.map(item -> item.replace("%", "%25").replace(" ", "%20"))
+                        .collect(Collectors.joining(" ")));
     }
 
     private static List<String> parseList(String value) {
