@@ -64,7 +64,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
     /** Without a manifest nothing lists the run's keys, so it is unknown whether they were all submitted again after a loss. */
     private boolean mayOmitPayouts() {
         boolean mayBeLost = lacksManifest() && mayHaveLostRows();
-        return mayLackPayRuns() && (coverage.missingCount() > 0 || mayBeLost);
+        return mayOwnUnclaimedPayouts() || (mayLackPayRuns() && (coverage.missingCount() > 0 || mayBeLost));
     }
 
     private boolean lacksManifest() {
@@ -128,7 +128,7 @@ record PayRunView(String payRunId, ShardReplies<PayRunReply> shards, ManifestCov
         json.writeNumberField("undecided_count", undecidedCount);
         json.writeNumberField("conflict_count", conflictCount);
         JsonValues.writeOptionalNumber(json, "missing_count", isComplete, missingCount);
-        json.writeBooleanField("may_omit_payouts", mayOmitPayouts() || mayOwnUnclaimedPayouts());
+        json.writeBooleanField("may_omit_payouts", mayOmitPayouts());
         JsonValues.writeOptionalNumber(
                 json,
                 "manifest_key_count",

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.payoutdb.core.proto.PayRunReply;
+import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayRun;
+import dev.payoutdb.core.proto.Total;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Map;
@@ -22,7 +24,12 @@ class PayRunViewTest {
                 0,
                 PayRunReply.newBuilder()
                         .setMayLackManifest(true)
-                        .setPayRun(StoredPayRun.newBuilder().setPayoutCount(1))
+                        .setPayRun(StoredPayRun.newBuilder()
+                                .setPayoutCount(1)
+                                .addTotals(Total.newBuilder()
+                                        .setState(PayoutState.PAID)
+                                        .setCurrency("USD")
+                                        .setCount(1)))
                         .build(),
                 1,
                 PayRunReply.newBuilder()
@@ -35,6 +42,7 @@ class PayRunViewTest {
             new PayRunView("run", new ShardReplies<>(new TreeMap<>(replies), new TreeMap<>())).writeFields(json);
         }
 
-        assertThat(output.toString()).contains("\"may_omit_payouts\":" + hasUnclaimedPayouts);
+        assertThat(output.toString())
+                .contains("\"may_omit_payouts\":" + hasUnclaimedPayouts, "\"fully_paid\":" + !hasUnclaimedPayouts);
     }
 }
