@@ -93,6 +93,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [Pay runs, manifests and the change feed](pay-runs.md)
 - [Admitting a payroll file on the server](pay-files.md)
 - [Comparing every wage with every other](comparison-by-account.md)
+- [An admitted file is a payable file](payable-files.md)
 - [The cost of a payout in a pay run](pay-run-cost.md)
 - [Whether a cancelled run is corrected](corrected-files.md)
 - [Holding a pay run for its date and its approval](holds.md)
