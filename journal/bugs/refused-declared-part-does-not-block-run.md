@@ -6,7 +6,7 @@
 
 **Cause.** A finding blocks a run's later undeclared requests, but only if the refused file was undeclared too. The SDK declares a call of more than one batch.
 
-**Fix.** A refused declared file with `add_rows` blocks them too, unless it is a dry run. A later large call is declared without a period, so it gets a finding at any amount.
+**Fix.** A refused declared file with `add_rows` blocks them too, unless it is a dry run, or the run has a period or corrects another. A later large call is declared without a period, so it gets a finding at any amount.
 
 **Rejected.** A flag for the SDK's own declarations: routers of 0.7.0 refuse an unknown field.
 

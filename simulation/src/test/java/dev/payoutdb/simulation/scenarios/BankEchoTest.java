@@ -68,7 +68,8 @@ class BankEchoTest extends ForcedScenario {
     void reissuesARebuiltPayoutOnlyAfterAClientHasSubmittedItAgain() {
         startWithOneRegion(SEED, 1);
         PayoutRequest lost = writeLostPayout(createRequest());
-        bank.addLogEntry(BankProvider.createReceipt(lost, "declined", true));
+        bank.addForeignReceipt(lost);
+        bank.changeEntries(lost.getIdempotencyKey(), _ -> BankProvider.createReceipt(lost, "declined", true));
         rebuildFromTheLog();
         confirmAndSignOff();
         PayoutRequest reissue = Reissues.createRequest(awaitState(lost.getIdempotencyKey(), PayoutState.DECLINED));

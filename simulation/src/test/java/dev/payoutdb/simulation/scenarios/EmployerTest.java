@@ -80,7 +80,7 @@ class EmployerTest extends PayFileScenario {
         cancelRun(Employers.toStoredId(FAR, "january"));
         setOutboxesPaused(false);
 
-        assertFindings(payAs(FAR, declareRun("undeclared"), ANN.withAmount(1)), Kind.CANCELLED_RUN);
+        assertFindings(payAs(FAR, declareRun("undeclared"), ANN.withAmount(1)), Kind.REPEATED_WAGE, Kind.CANCELLED_RUN);
         assertThat(payAs(FAR, declareCorrection("fix", "january"), ANN.withAmount(1), BOB)
                         .countCommittedRows())
                 .isEqualTo(2);

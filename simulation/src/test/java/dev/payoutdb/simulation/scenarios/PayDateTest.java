@@ -59,7 +59,14 @@ class PayDateTest extends HoldScenario {
         StoredPayout released = awaitPayout(BOB.deriveKey("friday"), payout -> !payout.getIsHeld());
         setOutboxesPaused(false);
 
-        assertThat(released).isEqualTo(held.toBuilder().clearIsHeld().build());
+        assertThat(released.getVersion()).isGreaterThan(held.getVersion());
+        assertThat(released)
+                .isEqualTo(held.toBuilder()
+                        .clearIsHeld()
+                        .setVersion(released.getVersion())
+                        .setUpdatedAtMs(released.getUpdatedAtMs())
+                        .setChangePosition(released.getChangePosition())
+                        .build());
         assertPaymentCount(1, ANN, BOB);
     }
 

@@ -315,9 +315,12 @@ final class FileSeal {
             if (result.getFindingCount() > 0 && !isConfirmed) {
                 result.setState(State.REFUSED);
                 // Added rows may be one part of a run whose next part is not declared, as from the SDK.
+                // A period or a corrected run would expose that part's changed amounts by itself.
                 if (file.getOrigin() == Origin.IMPLICIT
                         || (declared.getAddRows()
                                 && !isDryRun()
+                                && !run.hasPeriod()
+                                && run.getCorrectsCount() == 0
                                 && !declared.getPayRunId().isEmpty())) {
                     book.updateRun(declared.getPayRunId(), changed -> changed.setBlockingFile(file.getId()));
                 }
