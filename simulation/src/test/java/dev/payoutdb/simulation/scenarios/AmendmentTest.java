@@ -59,6 +59,29 @@ class AmendmentTest extends HoldScenario {
         assertOnlyPaidKey(ORIGINAL_KEY);
     }
 
+    /** A new primary accepts writes before it has fenced the gateways, but it may not cancel yet. */
+    @SeededTest
+    void acceptsAnAmendmentThatArrivesDuringAFailover(long seed) {
+        startPayroll(seed);
+        holdWages();
+        List<PayoutSubmission> amendment = List.of(createAmendment("v2", 7));
+        runClient(createClient(amendment).killAfterRows(0));
+        List<List<Result<WrittenPayout>>> results = new ArrayList<>();
+        PacketFilter fences =
+                network.dropPackets(packet -> packet.getKind().name().contains("FENCE"));
+
+        cluster.getPrimary(OTHER_SHARD).crash();
+        createSession().submitFileRows(amendment, false, results::add);
+        runUntil("the amendment is answered", () -> !results.isEmpty());
+        fences.remove();
+        cluster.healAll();
+        cluster.runFor(3_000);
+
+        assertRefused(results.getFirst().getFirst());
+        assertThat(submitRows(amendment).getFirst()).isInstanceOf(Result.Success.class);
+        assertOnlyPaidKey("v2");
+    }
+
     /** The router gets no reply, so it can send no second message about the amendment. */
     @SeededTest
     void cancelsTheOriginalOnlyTogetherWithTheAmendmentsPayout(long seed) {

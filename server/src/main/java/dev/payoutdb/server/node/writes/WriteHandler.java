@@ -66,7 +66,7 @@ public final class WriteHandler {
     /** A router of any release reports this outcome as a refusal that a retry can overcome. */
     private static final WriteResult DEFERRED_AMENDMENT = createResult(Outcome.STALE_ADMISSION)
             .setMessage(
-                    "The shard must read the bank's log before an amendment can cancel its original. Send the same request again.")
+                    "The shard must finish its recovery, or read the bank's log, before an amendment can cancel its original. Send the same request again.")
             .build();
 
     private record OpenRequest(String router, Envelope request) {}
@@ -278,7 +278,8 @@ public final class WriteHandler {
             return recordRejection(writeId, createResult(runRefusal.get()).build());
         }
         boolean isAmendment = write.getAdmission().getIsAmendment() && appender.hasHeldOriginal(request);
-        if (isAmendment && state.defersCancellations()) {
+        if ((isAmendment && state.defersCancellations())
+                || (write.getAdmission().getIsAmendment() && !state.permits(ShardOperation.CANCEL))) {
             return recordRejection(writeId, DEFERRED_AMENDMENT);
         }
         Optional<String> replacementRefusal =
