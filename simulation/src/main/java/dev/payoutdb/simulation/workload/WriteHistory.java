@@ -16,6 +16,7 @@ import dev.payoutdb.server.router.RouterError;
 import dev.payoutdb.server.router.WrittenPayout;
 import dev.payoutdb.simulation.cluster.SimulatedCluster;
 import dev.payoutdb.simulation.external.SimulatedBank;
+import dev.payoutdb.simulation.history.LedgerModel;
 import dev.payoutdb.simulation.history.PayoutModel;
 import dev.payoutdb.simulation.history.ProtocolMonitor;
 import java.util.ArrayList;
@@ -138,13 +139,17 @@ public final class WriteHistory {
                 key);
     }
 
-    /** After a loss of records, a run without a date is held too, and reserves its keys against requests without that run. */
+    /**
+     * After a possible loss of records on its home shard, a run without a date is held too, and reserves its keys against requests
+     * without that run.
+     */
     private boolean mayBeReservedAfterLoss(Attempt attempt, RouterError error) {
+        String key = attempt.request.getIdempotencyKey();
+        int homeShard = cluster.getTopology().getShardMap().getHomeShard(Employers.parseEmployer(key));
         return !attempt.hasRun
                 && error.field().equals("pay_run_id")
-                && getAttempts(attempt.request.getIdempotencyKey()).stream().anyMatch(other -> other.hasRun)
-                && cluster.getShards().stream()
-                        .anyMatch(shard -> !cluster.getModel(shard).hasWholeHistory());
+                && getAttempts(key).stream().anyMatch(other -> other.hasRun)
+                && cluster.getModel(homeShard).getLedgers().values().stream().anyMatch(LedgerModel::needsOperator);
     }
 
     void recordFailure(Attempt attempt, RouterError error) {
