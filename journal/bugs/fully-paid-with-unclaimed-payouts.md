@@ -10,4 +10,4 @@
 
 **Cost.** Without origin tags, no run is fully paid until every rebuilt payout is submitted again.
 
-**Tests.** `PayRunViewTest`.
+**Tests.** `PayRunViewTest`. Two cases of `BackupIT` had waited for such a run to be fully paid, and now demand that it is not.

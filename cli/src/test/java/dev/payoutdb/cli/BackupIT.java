@@ -245,7 +245,10 @@ class BackupIT extends AbstractCommandTest {
         client.openSession()
                 .submitPayout(
                         new PayoutRequest(key, key, 100, "USD", createDestination(key)).withPayRunId(PARTLY_LOST_RUN));
-        await().atMost(TIMEOUT).until(() -> readPartlyLostRun().fullyPaid());
+        await().atMost(TIMEOUT)
+                .until(
+                        this::readPartlyLostRun,
+                        run -> run.settled() && run.owed().isEmpty() && run.fullyPaid() != run.mayOmitPayouts());
     }
 
     private PayRun readPartlyLostRun() {

@@ -104,13 +104,25 @@ abstract class IncidentCases {
                         .formatted(ledgers.getFirst().get("incident_id").asText())))
                 .hasSize(1_726)
                 .isEqualTo(entries);
-        assertThat(readExport("/v1/payout-export?format=jsonl"))
+        assertThat(removeStoredIds(readExport("/v1/payout-export?format=jsonl")))
                 .isEqualTo(api.auditor.listAll("/v1/payouts?limit=10000"));
         api.auditor.get("/v1/incidents/incident-s0-e99/export").expectProblem(404, "not_found");
         api.auditor.get("/v1/payout-export?format=xlsx").expectProblem(400, "invalid_request");
     }
 
     /** Returns the payouts of an export, after checking its digest and its sum. */
+    /** An employer's lines also have the IDs that the bank sees, which equal those of a cluster-wide list. */
+    private static List<JsonNode> removeStoredIds(List<JsonNode> lines) {
+        for (JsonNode line : lines) {
+            if (line.has("stored_idempotency_key")) {
+                for (String field : List.of("idempotency_key", "account_id", "replaces")) {
+                    assertThat(((ObjectNode) line).remove("stored_" + field)).isEqualTo(line.get(field));
+                }
+            }
+        }
+        return lines;
+    }
+
     private List<JsonNode> readExport(String path) throws IOException {
         String text = api.auditor.getJson(path).asText();
         List<JsonNode> lines = ContractClient.JSON
