@@ -10,6 +10,8 @@ import dev.payoutdb.simulation.cluster.Machine;
 import dev.payoutdb.simulation.runtime.Packet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The home shard starts from disks that may be old, and the bank's log has no receipt of its own keys or accounts. */
 class HomeRollbackTest extends PayFileScenario {
@@ -19,8 +21,9 @@ class HomeRollbackTest extends PayFileScenario {
             .findFirst()
             .orElseThrow();
 
-    @SeededTest
-    void refusesARepetitionOfAFileThatOnlyAnotherShardHasRestored(long seed) {
+    @ParameterizedTest(name = "seed={0} isOtherShardLate={1}")
+    @CsvSource({"1,true", "2,true", "3,true", "1,false", "2,false", "3,false"})
+    void refusesARepetitionOfAFileThatOnlyAnotherShardHasRestored(long seed, boolean isOtherShardLate) {
         startPayroll(seed);
         cluster.runFor(3_000);
         ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
@@ -29,11 +32,7 @@ class HomeRollbackTest extends PayFileScenario {
         awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
 
         image.restoreDisks();
-        startOtherShardLate();
-        assertThat(isNewestLedgerForced(OTHER_SHARD)).isTrue();
-        assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
-        confirmAndSignOff(OTHER_SHARD);
-        cluster.runFor(3_000);
+        startAndSignOff(isOtherShardLate);
 
         List<Kind> kinds = tryPay(declareRun("retry"), BOB).listKinds();
         assertPaymentCount(1, BOB);
@@ -42,8 +41,9 @@ class HomeRollbackTest extends PayFileScenario {
         assertPaymentCount(1, BOB);
     }
 
-    @SeededTest
-    void refusesAnotherAmountAfterAPartOfAFileThatTheDisksLack(long seed) {
+    @ParameterizedTest(name = "seed={0} isOtherShardLate={1}")
+    @CsvSource({"1,true", "2,true", "3,true", "1,false", "2,false", "3,false"})
+    void refusesAnotherAmountAfterAPartOfAFileThatTheDisksLack(long seed, boolean isOtherShardLate) {
         startPayroll(seed);
         cluster.runFor(3_000);
         ClusterImage image = new ClusterImage(cluster, cluster.getMachines());
@@ -52,13 +52,11 @@ class HomeRollbackTest extends PayFileScenario {
         awaitState(BOB.deriveKey(RUN_ID), PayoutState.PAID);
         admit(declareRun("bonus"), CYD, ANN);
         image.restoreDisks();
-        startOtherShardLate();
-        assertThat(isNewestLedgerForced(HOME_SHARD)).isFalse();
-        confirmAndSignOff(OTHER_SHARD);
-        cluster.runFor(3_000);
+        startAndSignOff(isOtherShardLate);
 
         submitRows("bonus", CYD);
 
+        assertFindings(tryPay(declareRun("retry"), CYD.withAccountId("other").withAmount(1), ANN), Kind.REPEATED_WAGE);
         assertFindings(tryPay(declareRun("retry"), CYD.withAmount(1), ANN), Kind.REPEATED_WAGE);
         assertPaymentCount(1, CYD);
     }
@@ -77,6 +75,22 @@ class HomeRollbackTest extends PayFileScenario {
                 .isNotEmpty()
                 .noneMatch(query -> query.envelope().getWageQuery().hasScanRuns());
         pay(declareRun("february"), ANN);
+    }
+
+    private void startAndSignOff(boolean isOtherShardLate) {
+        if (isOtherShardLate) {
+            startOtherShardLate();
+        } else {
+            startAllMachines();
+        }
+        assertThat(isNewestLedgerForced(OTHER_SHARD)).isTrue();
+        assertThat(isNewestLedgerForced(HOME_SHARD)).isEqualTo(!isOtherShardLate);
+        if (isOtherShardLate) {
+            confirmAndSignOff(OTHER_SHARD);
+        } else {
+            confirmAndSignOff();
+        }
+        cluster.runFor(3_000);
     }
 
     private void startAllMachines() {

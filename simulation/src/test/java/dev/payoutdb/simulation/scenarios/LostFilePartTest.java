@@ -53,7 +53,9 @@ class LostFilePartTest extends HoldScenario {
         pay(declareRun("retry"), BOB.withAmount(1), ANN);
     }
 
+    /** Under another account ID, only the rule for lost files refuses the row, and not the rule for periods. */
     private void assertOtherVersionIsRefused() {
+        assertFindings(tryPay(declareRun("retry"), BOB.withAccountId("other").withAmount(1), ANN), Kind.REPEATED_WAGE);
         assertFindings(tryPay(declareRun("retry"), BOB.withAmount(1), ANN), Kind.REPEATED_WAGE);
     }
 
