@@ -46,7 +46,8 @@ final class WriteOperation {
         void onFinished(int failedCount);
     }
 
-    private record PayRunRow(@JsonUnwrapped Request request, String payRunId) {}
+    /** A unique {@code split} keeps two equal amounts of a hot account in one run from being a repeated wage. */
+    private record PayRunRow(@JsonUnwrapped Request request, String payRunId, String split) {}
 
     WriteOperation(
             Traffic traffic,
@@ -68,8 +69,9 @@ final class WriteOperation {
 
     void sendAttempt() {
         List<Object> requests = Arrays.stream(remaining)
-                .mapToObj(history::getRequest)
-                .<Object>map(request -> payRunId == null ? request : new PayRunRow(request, payRunId))
+                .<Object>mapToObj(index -> payRunId == null
+                        ? history.getRequest(index)
+                        : new PayRunRow(history.getRequest(index), payRunId, Integer.toString(index)))
                 .toList();
         long sentMicros = history.getTimeMicros();
         for (int index : remaining) {
@@ -82,15 +84,8 @@ final class WriteOperation {
                         traffic.getPayoutShards(Arrays.stream(remaining)),
                         batch ? "/v1/payout-batches" : "/v1/payouts",
                         session.getToken(),
-                        batch ? createBatch(requests) : requests.getFirst(),
+                        batch ? Map.of("payouts", requests) : requests.getFirst(),
                         reply -> handleReply(reply, sentMicros));
-    }
-
-    /** A hot account is paid so often that two of its random amounts are equal, which would be a finding in a run. */
-    private Map<String, Object> createBatch(List<Object> requests) {
-        return payRunId == null
-                ? Map.of("payouts", requests)
-                : Map.of("payouts", requests, "allow_repeated_wages", true);
     }
 
     private void handleReply(Reply reply, long sentMicros) {
