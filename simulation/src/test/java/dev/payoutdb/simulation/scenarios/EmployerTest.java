@@ -8,6 +8,7 @@ import dev.payoutdb.core.payout.Employers;
 import dev.payoutdb.core.proto.PayFileDeclaration;
 import dev.payoutdb.core.proto.PayFileFinding.Kind;
 import dev.payoutdb.core.proto.PayFileReply.Error.Code;
+import dev.payoutdb.core.proto.PayPeriod.RunType;
 import dev.payoutdb.core.proto.PayoutState;
 import dev.payoutdb.core.proto.StoredPayFile.State;
 import dev.payoutdb.server.router.ErrorCode;
@@ -303,6 +304,7 @@ class EmployerTest extends PayFileScenario {
                 ErrorCode.INVALID_REQUEST);
         assertConflicts(NEAR, declareRun("january"), ANN, BOB);
         assertConflicts(Employers.DEFAULT, declareRun("january"), ANN, BOB);
+        assertFindings(payAs(FAR, declareRun("retry", 1, 31, RunType.REGULAR), ANN.withAmount(1)), Kind.REPEATED_WAGE);
         assertFindings(payAs(FAR, declareRun("retry"), ANN.withAmount(1)), Kind.REPEATED_WAGE);
         assertThat(payAs(FAR, declareRun("january"), ANN, BOB).countCommittedRows())
                 .isEqualTo(2);

@@ -98,6 +98,7 @@ class PayFileRecoveryTest extends PayFileScenario {
 
         restoreCluster(backups);
 
+        assertFindings(tryPay(declareRun("retry", 1, 31, RunType.REGULAR), BOB.withAmount(1), ANN), Kind.REPEATED_WAGE);
         assertFindings(tryPay(declareRun("retry"), BOB.withAmount(1), ANN), Kind.REPEATED_WAGE);
         pay(declareRun("january"), BOB, ANN);
         assertPaymentCount(1, ANN, BOB);
