@@ -145,7 +145,11 @@ class CorrectedFileIT extends AbstractPayFileTest {
 
     @Test
     void matchesTheWagesOfOneAccountBySplit() {
-        cancelRun("~wrong", "wrong-salary,w,9.50,salary", "wrong-bonus,w,9.50,bonus wrong-tip,w,1.00,tip");
+        cancelRun(
+                "~wrong",
+                "wrong-salary,w,9.50,salary",
+                "wrong-bonus,w,9.50,bonus wrong-tip,w,1.00,tip",
+                "--allow-repeated-wages");
         assertRefusal("too_late", "~wrong-salary", "fixed-salary,w,9.75,salary fixed-bonus,w,9.50,bonus", CORRECTION);
         assertRefusal(ANY_KIND, "~wrong", "fixed-bonus,w,9.50", CORRECTION);
         payRows(0, "fixed-bonus,w,9.50,bonus", CORRECTION);
@@ -155,7 +159,7 @@ class CorrectedFileIT extends AbstractPayFileTest {
 
     @Test
     void refusesToGuessAmongTheWagesOfOneAccountWithoutSplits() {
-        cancelRun("~wrong", "wrong-salary,w,9.50", "wrong-bonus,w,1.00");
+        cancelRun("~wrong", "wrong-salary,w,9.50", "wrong-bonus,w,1.00", "--allow-repeated-wages");
         assertRefusal(ANY_KIND, "~wrong", "fixed-salary,w,9.75 fixed-bonus,w,1.25", CORRECTION);
         assertRefusal(ANY_KIND, "~wrong", "fixed-salary,w,9.75", CORRECTION);
     }
@@ -173,6 +177,7 @@ class CorrectedFileIT extends AbstractPayFileTest {
         JsonNode report = assertRefusal("cancelled_run", "~b", "fixed-a,w1,9.50", options);
         payRows(0, "fixed-a,w1,9.50", appendArguments(options, formatConfirmation(report)));
         assertRefusal(ANY_KIND, "~", "again,w1,9.50", "--pay-run=~again", "--corrects=~a", "--corrects=~b");
+        assertRefusal("repeated_wage", "~", "fixed-b,w1,1.25", "--pay-run=~fixed-b", "--corrects=~b");
         payRows(0, "fixed-b,w1,1.25", "--pay-run=~fixed-b", "--corrects=~b", "--allow-repeated-wages");
         assertWages("w1=9.50 w1=1.25 w2=9.50");
     }
@@ -312,16 +317,14 @@ class CorrectedFileIT extends AbstractPayFileTest {
         cancelRun(
                 "~wrong",
                 "wrong-1,e1@ann,9.50 wrong-2,e2@bob,7.00",
-                "wrong-4,e4@cy,9.50 wrong-6,e6@ann,4.00 wrong-7,e7@bob,3.00");
+                "wrong-4,e4@cy,9.50 wrong-6,e6@ann,4.00 wrong-7,e7@bob,3.00",
+                "--allow-repeated-wages");
     }
 
     private void cancelRun(String runId, String paidRows, String stoppedRows, String... options) {
         payRows(0, paidRows, appendArguments(options, "--pay-run=" + runId, "--wait"));
         runWhilePaused(() -> {
-            payRows(
-                    0,
-                    paidRows + " " + stoppedRows,
-                    appendArguments(options, "--pay-run=" + runId, "--add-rows", "--allow-repeated-wages"));
+            payRows(0, paidRows + " " + stoppedRows, appendArguments(options, "--pay-run=" + runId, "--add-rows"));
             runCommand(4, "pay-run", "cancel", runId, "--reason=test", "--yes");
         });
     }
