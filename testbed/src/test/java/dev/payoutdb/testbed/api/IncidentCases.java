@@ -110,7 +110,6 @@ abstract class IncidentCases {
         api.auditor.get("/v1/payout-export?format=xlsx").expectProblem(400, "invalid_request");
     }
 
-    /** Returns the payouts of an export, after checking its digest and its sum. */
     /** An employer's lines also have the IDs that the bank sees, which equal those of a cluster-wide list. */
     private static List<JsonNode> removeStoredIds(List<JsonNode> lines) {
         for (JsonNode line : lines) {
@@ -123,6 +122,7 @@ abstract class IncidentCases {
         return lines;
     }
 
+    /** Returns the payouts of an export, after checking its digest and its sum. */
     private List<JsonNode> readExport(String path) throws IOException {
         String text = api.auditor.getJson(path).asText();
         List<JsonNode> lines = ContractClient.JSON
