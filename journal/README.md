@@ -187,3 +187,4 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [The regression checks of 0.7.0](release-regression.md)
 - [The check of the promises of 0.7.0](release-check.md)
 - [What new testers found while 0.8.0 was made](new-finds-of-0.8.0.md)
+- [The simulation's seeds after the fixes of 0.8.0](seeds-of-0.8.0.md)

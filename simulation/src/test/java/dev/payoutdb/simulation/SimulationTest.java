@@ -76,20 +76,19 @@ class SimulationTest {
 
     @Test
     @ExpectedToFail(value = "Each recovery reads the bank's whole log again", withExceptions = AssertionError.class)
-    void acceptsPayoutsInTimeAfterARestoreAndARestartAtASlowBank() {
-        assertSeedPasses(113_506, "shard-refuses-writes");
+    void paysInTimeAfterARestoreAndARestartAtASlowBank() {
+        assertSeedPasses(113_506, "shard-does-not-pay");
     }
 
     @Test
-    @ExpectedToFail(value = "The target copies the last records from a witness", withExceptions = AssertionError.class)
-    void switchesOverWithoutAGapRightAfterASnapshot() {
+    void passesTheSeedThatOnceSwitchedOverWithAGap() {
         assertSeedPasses(201_173, "switchover-with-gap");
     }
 
     @Test
     @ExpectedToFail(value = "A source reads one page at a time for all readers", withExceptions = AssertionError.class)
     void servesSeveralFileCopiesInTimeWithTheSmallestPages() {
-        assertSeedPasses(202_859, "no-progress");
+        assertSeedPasses(202_859, "replica-behind");
     }
 
     @Test
