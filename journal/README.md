@@ -175,6 +175,7 @@ Earlier entries use [terms that the manual has since replaced](manual.md#terms).
 - [What a client's record shows of epoch IDs and the bank's identity](history-check-of-epochs-and-banks.md)
 - [The schedule of the tests](test-schedule.md)
 - [Reviews of changed tests](test-review.md)
+- [Review of the tests that 0.8.0 changed](test-review-of-0.8.0.md)
 - [Promise audit](promise-audit.md)
 - [Design review](design-review.md)
 - [Library assumptions and a safety review](library-assumptions.md)
