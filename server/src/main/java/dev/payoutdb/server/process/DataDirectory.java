@@ -56,6 +56,11 @@ final class DataDirectory implements AutoCloseable {
     private int clusterVersion = VersionRange.SUPPORTED.oldest();
     private int finalizedVersion;
 
+    /** Whether the directory had no cluster version before this start. */
+    private boolean wasUnversioned;
+
+    private boolean omitsVersion;
+
     private DataDirectory(Path path, FileDisk lock, Map<String, String> identity) {
         this.identity = identity;
         this.path = path;
@@ -190,6 +195,7 @@ final class DataDirectory implements AutoCloseable {
     private synchronized void initializeFiles() throws IOException {
         Properties stored = Files.exists(path.resolve(IDENTITY_FILE_NAME)) ? readIdentity(path) : new Properties();
         boolean hasClusterVersion = stored.containsKey(CLUSTER_VERSION_FIELD);
+        wasUnversioned = !hasClusterVersion;
         if (hasClusterVersion) {
             clusterVersion = Integer.parseInt(stored.getProperty(CLUSTER_VERSION_FIELD));
             finalizedVersion = Integer.parseInt(stored.getProperty(FINALIZED_VERSION_FIELD));
@@ -203,8 +209,10 @@ final class DataDirectory implements AutoCloseable {
 
     private synchronized String formatIdentity() {
         Map<String, Object> fields = new LinkedHashMap<>(identity);
-        fields.put(CLUSTER_VERSION_FIELD, clusterVersion);
-        fields.put(FINALIZED_VERSION_FIELD, finalizedVersion);
+        if (!omitsVersion) {
+            fields.put(CLUSTER_VERSION_FIELD, clusterVersion);
+            fields.put(FINALIZED_VERSION_FIELD, finalizedVersion);
+        }
         return Joiner.on("\n").withKeyValueSeparator("=").join(fields) + "\n";
     }
 
@@ -218,6 +226,17 @@ final class DataDirectory implements AutoCloseable {
         clusterVersion = Math.max(clusterVersion, version);
         finalizedVersion = version == clusterVersion ? version : 0;
         DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), formatIdentity());
+    }
+
+    /**
+     * Removes the version that this start has assumed. The process must have accepted no peer, so it has stored nothing of that
+     * version, and the cluster's release must not refuse the directory for it.
+     */
+    synchronized void removeAssumedVersion() throws IOException {
+        if (wasUnversioned && finalizedVersion == 0) {
+            omitsVersion = true;
+            DurableFiles.writePrivateFile(path.resolve(IDENTITY_FILE_NAME), formatIdentity());
+        }
     }
 
     private Path getStorePath() {

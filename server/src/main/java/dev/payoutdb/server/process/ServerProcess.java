@@ -126,7 +126,7 @@ public final class ServerProcess {
         }
         ExecutorService blockingExecutor = Executors.newCachedThreadPool(
                 Thread.ofPlatform().name("blocking-", 0).daemon().factory());
-        VersionGuard versionGuard = new VersionGuard(createClusterVersion(), ServerProcess::exitWithError);
+        VersionGuard versionGuard = new VersionGuard(createClusterVersion(), this::exitForVersion);
         conditions.addSource(versionGuard::reportRefusals);
         ProcessContext context = new ProcessContext(
                 config,
@@ -181,6 +181,17 @@ public final class ServerProcess {
         } catch (IOException e) {
             haltOnError(e);
         }
+    }
+
+    private void exitForVersion(String message) {
+        try {
+            if (directory != null) {
+                directory.removeAssumedVersion();
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot remove the assumed cluster_version from the data directory", e);
+        }
+        exitWithError(message);
     }
 
     /** Ends a process that has found, after its start, that it cannot join the cluster. */
