@@ -18,8 +18,8 @@ import java.util.TreeMap;
 
 /** Adds, changes and lists the employers of one home shard. Each method must run in a task of {@link HomeRows}. */
 final class EmployerRegistry {
-    private static final ByteString INDEX_PREFIX = HomeKeys.createShardKey('e', ByteString.EMPTY);
-    private static final ByteString INDEX_END = HomeKeys.createShardKey('f', ByteString.EMPTY);
+    private static final ByteString INDEX_PREFIX = HomeKeys.createShardKey(ShardTable.EMPLOYERS, ByteString.EMPTY);
+    private static final ByteString INDEX_END = HomeKeys.createEndKey(ShardTable.EMPLOYERS);
     private static final int MAX_PAGE_SIZE = 1_000;
 
     private final Homes homes;

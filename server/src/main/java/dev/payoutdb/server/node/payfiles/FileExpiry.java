@@ -40,7 +40,7 @@ final class FileExpiry {
     }
 
     private static ByteString createQueueKey(long queueIndex) {
-        return HomeKeys.createShardKey('x', HomeKeys.encodeNumber(queueIndex));
+        return HomeKeys.createShardKey(ShardTable.EXPIRING_FILES, HomeKeys.encodeNumber(queueIndex));
     }
 
     void start() {

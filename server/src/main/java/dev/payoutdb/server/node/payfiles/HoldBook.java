@@ -21,13 +21,10 @@ import java.util.function.LongSupplier;
 final class HoldBook {
     private static final int DIGEST_BYTES = 12;
     private static final int PREFIX_BYTES = 2;
-    private static final char WAITING_LIST = 'p';
-    private static final char UNAPPROVED_LIST = 'u';
-    private static final char PROVISIONAL_LIST = 'w';
     private static final ByteString PRESENT = ByteString.copyFrom(new byte[] {1});
 
-    static final ByteString DUE_START = createKey('d', "");
-    static final ByteString DUE_END = createKey('e', "");
+    static final ByteString DUE_START = createKey(ShardTable.DUE_RUNS, "");
+    static final ByteString DUE_END = HomeKeys.createEndKey(ShardTable.DUE_RUNS);
 
     private final HomeRows rows;
     private final ShardState state;
@@ -40,12 +37,12 @@ final class HoldBook {
         this.lossEpoch = lossEpoch;
     }
 
-    private static ByteString createKey(char table, String id) {
+    private static ByteString createKey(ShardTable table, String id) {
         return HomeKeys.createShardKey(table, ByteString.copyFromUtf8(id));
     }
 
     static ByteString getHoldKey(String payRunId) {
-        return createKey('h', payRunId);
+        return createKey(ShardTable.HOLDS, payRunId);
     }
 
     static ByteString getDueKey(long releaseAtMs, String payRunId) {
@@ -61,11 +58,11 @@ final class HoldBook {
         return dueKey.substring(PREFIX_BYTES + Long.BYTES).toStringUtf8();
     }
 
-    private static ByteString getListKey(char list, String employer, String payRunId) {
+    private static ByteString getListKey(ShardTable list, String employer, String payRunId) {
         return createKey(list, employer + '\0' + payRunId);
     }
 
-    private void putListed(char list, String payRunId, boolean isListed) {
+    private void putListed(ShardTable list, String payRunId, boolean isListed) {
         for (String employer : List.of("", Employers.parseEmployer(payRunId))) {
             rows.putRow(getListKey(list, employer, payRunId), isListed ? PRESENT : ByteString.EMPTY);
         }
@@ -109,18 +106,18 @@ final class HoldBook {
         StoredRunHold hold = changed.setLossId(getLossId()).build();
         rows.putRow(getHoldKey(payRunId), hold.toByteString());
         if (isWaiting(before) != isWaiting(hold)) {
-            putListed(WAITING_LIST, payRunId, isWaiting(hold));
+            putListed(ShardTable.WAITING_RUNS, payRunId, isWaiting(hold));
         }
         if (isUnapproved(before) || isUnapproved(hold)) {
-            putListed(UNAPPROVED_LIST, payRunId, isUnapproved(hold));
+            putListed(ShardTable.UNAPPROVED_RUNS, payRunId, isUnapproved(hold));
         }
         if (isProvisional(before) != isProvisional(hold)) {
-            putListed(PROVISIONAL_LIST, payRunId, isProvisional(hold));
+            putListed(ShardTable.PROVISIONAL_RUNS, payRunId, isProvisional(hold));
         }
         if (isWaiting(before) && before.getReleaseAtMs() != 0) {
             rows.putRow(getDueKey(before.getReleaseAtMs(), payRunId), ByteString.EMPTY);
             if (before.getNeedsApproval()) {
-                rows.putRow(createKey('o', payRunId), ByteString.EMPTY);
+                rows.putRow(createKey(ShardTable.OVERDUE_RUNS, payRunId), ByteString.EMPTY);
             }
         }
         if (isWaiting(hold) && hold.getReleaseAtMs() != 0) {
@@ -134,12 +131,16 @@ final class HoldBook {
     }
 
     void markOverdue(String payRunId) {
-        rows.putRow(createKey('o', payRunId), PRESENT);
+        rows.putRow(createKey(ShardTable.OVERDUE_RUNS, payRunId), PRESENT);
     }
 
     /** Returns the first runs that awaited an approval at their release time, and still do. */
     List<String> listOverdueRuns(int limit) {
-        return rows.scanAppliedRows(createKey('o', ""), createKey('p', ""), limit).keySet().stream()
+        return rows
+                .scanAppliedRows(
+                        createKey(ShardTable.OVERDUE_RUNS, ""), HomeKeys.createEndKey(ShardTable.OVERDUE_RUNS), limit)
+                .keySet()
+                .stream()
                 .map(key -> key.substring(PREFIX_BYTES).toStringUtf8())
                 .toList();
     }
@@ -160,7 +161,7 @@ final class HoldBook {
         List<String> payRunIds = listWaitingRuns("", afterPayRunId, WageClaims.PAGE_ROW_COUNT, false);
         payRunIds.stream()
                 .filter(payRunId -> isUnapproved(getHold(payRunId)))
-                .forEach(payRunId -> putListed(UNAPPROVED_LIST, payRunId, true));
+                .forEach(payRunId -> putListed(ShardTable.UNAPPROVED_RUNS, payRunId, true));
         rows.awaitCommit(() -> rows.queueTask(WageClaims.PAGE_ROW_COUNT, () -> {
             if (payRunIds.isEmpty()) {
                 Homes.updateShardRow(rows, shard -> shard.setIndexedLossId(getLossId()));
@@ -176,16 +177,17 @@ final class HoldBook {
      * @param onlyUnapproved permits omitting those that await no approval
      */
     List<String> listWaitingRuns(String employer, String afterPayRunId, int limit, boolean onlyUnapproved) {
-        char list = onlyUnapproved && isUnapprovedListComplete() ? UNAPPROVED_LIST : WAITING_LIST;
+        ShardTable list =
+                onlyUnapproved && isUnapprovedListComplete() ? ShardTable.UNAPPROVED_RUNS : ShardTable.WAITING_RUNS;
         return listRuns(list, employer, afterPayRunId, limit);
     }
 
     /** As {@link #listWaitingRuns}, for the runs that await the resume. */
     List<String> listProvisionalRuns(String employer, String afterPayRunId, int limit) {
-        return listRuns(PROVISIONAL_LIST, employer, afterPayRunId, limit);
+        return listRuns(ShardTable.PROVISIONAL_RUNS, employer, afterPayRunId, limit);
     }
 
-    private List<String> listRuns(char list, String employer, String afterPayRunId, int limit) {
+    private List<String> listRuns(ShardTable list, String employer, String afterPayRunId, int limit) {
         int prefixBytes = getListKey(list, employer, "").size();
         return rows
                 .scanAppliedRows(
@@ -197,11 +199,11 @@ final class HoldBook {
     }
 
     UnapprovedTotals getUnapprovedTotals(String employer) {
-        return Protos.parse(UnapprovedTotals.parser(), rows.getRow(createKey('t', employer)));
+        return Protos.parse(UnapprovedTotals.parser(), rows.getRow(createKey(ShardTable.UNAPPROVED_TOTALS, employer)));
     }
 
     void putUnapprovedTotals(String employer, UnapprovedTotals totals) {
-        rows.putRow(createKey('t', employer), totals.toByteString());
+        rows.putRow(createKey(ShardTable.UNAPPROVED_TOTALS, employer), totals.toByteString());
     }
 
     static boolean isWaiting(StoredRunHold hold) {

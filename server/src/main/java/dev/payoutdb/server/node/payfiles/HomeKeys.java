@@ -9,9 +9,14 @@ final class HomeKeys {
     private HomeKeys() {}
 
     /** Returns a key that {@link HomeTable#scanRows} can find. */
-    static ByteString createShardKey(char table, ByteString id) {
-        return ByteString.copyFrom(new byte[] {HomeTable.ORDERED_KEY_PREFIX, (byte) table})
+    static ByteString createShardKey(ShardTable table, ByteString id) {
+        return ByteString.copyFrom(new byte[] {HomeTable.ORDERED_KEY_PREFIX, (byte) table.getLetter()})
                 .concat(id);
+    }
+
+    /** Returns the first key after every key of {@code table}. */
+    static ByteString createEndKey(ShardTable table) {
+        return ByteString.copyFrom(new byte[] {HomeTable.ORDERED_KEY_PREFIX, (byte) (table.getLetter() + 1)});
     }
 
     /** Encodes a number of at least 0, so that the keys sort by it. */

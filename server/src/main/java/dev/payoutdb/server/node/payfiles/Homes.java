@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * memory does not grow with the number of employers.
  */
 final class Homes {
-    private static final ByteString SHARD_KEY = HomeKeys.createShardKey('s', ByteString.EMPTY);
+    private static final ByteString SHARD_KEY = HomeKeys.createShardKey(ShardTable.HEADER, ByteString.EMPTY);
 
     /** The witnesses' time advances only with their replies, so a clock that is this close to it orders files better. */
     private static final long MAX_CLOCK_OFFSET_MS = 60_000;

@@ -32,7 +32,7 @@ final class PayTimeIndex {
 
     private static ByteString createKey(String employer, long timeMs, String payRunId) {
         return HomeKeys.createShardKey(
-                'l',
+                ShardTable.PAY_TIMES,
                 ByteString.copyFromUtf8(employer + '\0')
                         .concat(HomeKeys.encodeNumber(timeMs))
                         .concat(ByteString.copyFromUtf8(payRunId)));

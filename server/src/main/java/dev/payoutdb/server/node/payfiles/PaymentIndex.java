@@ -18,7 +18,6 @@ import java.util.SortedMap;
  * bank masks its numbers or it has other content. Writing a row needs no read.
  */
 final class PaymentIndex {
-    private static final char TABLE = 'u';
     private static final int KEY_HASH_BYTES = 8;
     private static final int ACCOUNT_HASH_BYTES = 4;
     private static final int PAGE_ROW_COUNT = 1_000;
@@ -105,7 +104,7 @@ final class PaymentIndex {
     }
 
     private static ByteString createKeyPrefix(String idempotencyKey) {
-        return HomeKeys.createShardKey(TABLE, hashLocalId(idempotencyKey, KEY_HASH_BYTES));
+        return HomeKeys.createShardKey(ShardTable.PAYMENTS, hashLocalId(idempotencyKey, KEY_HASH_BYTES));
     }
 
     /** The hash is stored, so its input must never change. */

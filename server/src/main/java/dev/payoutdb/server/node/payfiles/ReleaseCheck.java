@@ -18,8 +18,8 @@ final class ReleaseCheck {
     private static final long GRACE_PERIOD_MS = 60_000;
 
     private static final int REPORTED_RUN_COUNT = 3;
-    private static final ByteString START = HomeKeys.createShardKey('i', ByteString.EMPTY);
-    private static final ByteString END = HomeKeys.createShardKey('j', ByteString.EMPTY);
+    private static final ByteString START = HomeKeys.createShardKey(ShardTable.INCOMPLETE_RUNS, ByteString.EMPTY);
+    private static final ByteString END = HomeKeys.createEndKey(ShardTable.INCOMPLETE_RUNS);
     private static final ByteString PRESENT = ByteString.copyFrom(new byte[] {1});
 
     private final Homes homes;
