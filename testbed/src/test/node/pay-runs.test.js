@@ -259,9 +259,9 @@ test('the payday shows a held run and one that owes a wage', async () => {
 /** Has a client's file for the employer acme admitted, and submits its first `submittedCount` rows. */
 async function submitFile(payRunId, rowCount, submittedCount) {
   const sendAsClient = (path, body) => send(path, body, CLIENT_TOKEN);
-  const payouts = Array.from({ length: rowCount }, (_, index) => ({
+  const payouts = Array.from({ length: rowCount }, () => ({
     idempotency_key: `${payRunId}-${nextAccountNumber}`,
-    account_id: `worker-${index}`,
+    account_id: `worker-${nextAccountNumber}`,
     amount_minor: AMOUNT_MINOR,
     currency: 'USD',
     pay_run_id: payRunId,

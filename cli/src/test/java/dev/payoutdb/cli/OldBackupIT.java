@@ -33,8 +33,14 @@ class OldBackupIT extends AbstractArchiveTest {
         String backup = clusterDirectory.resolve("backup").toString();
         CommandRun.run("backup", "verify", backup).expectExit(0);
         CommandRun.run("restore", backup, "--dir", clusterDirectory.toString()).expectExit(0);
+        // The backup's bank URL is unreachable until its confirmation. As an outage, that would hold payouts for the
+        // default lag bound.
         startCluster(
-                createOptions().setShardCount(2).putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200), LocalCluster.WEST);
+                createOptions()
+                        .setShardCount(2)
+                        .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200)
+                        .putSetting(Setting.MIN_BANK_OUTAGE_MS, TIMEOUT.toMillis()),
+                LocalCluster.WEST);
         api = cluster.createOperatorApi(LocalCluster.WEST);
         signOffRestore();
 

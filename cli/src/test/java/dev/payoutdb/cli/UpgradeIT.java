@@ -156,8 +156,13 @@ class UpgradeIT extends AbstractArchiveTest {
                     path);
         }
         assertThat(api.listAll("/v1/operator-actions")).containsAll(expected.required("operator_actions"));
-        expected.path("replies")
-                .forEachEntry((path, reply) -> assertHasFields(api.get(path).requireSuccess(), reply, path));
+        expected.path("replies").forEachEntry((path, reply) -> {
+            // The archives have a run with both fields set. A run that may omit payouts is not fully paid.
+            if (reply.path("may_omit_payouts").asBoolean()) {
+                ((ObjectNode) reply).put("fully_paid", false);
+            }
+            assertHasFields(api.get(path).requireSuccess(), reply, path);
+        });
     }
 
     private void assertEveryoneIsPaidOnce() {

@@ -42,6 +42,11 @@ class ClosedBankIT {
             for (int shard = 0; shard < SHARD_COUNT; shard++) {
                 waiveBank(api, shard, closedBank);
             }
+            // A shard rules out old disks only together with the other shards, so every waiver precedes the first
+            // sign-off.
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                resumeShard(api, shard);
+            }
 
             List<ObjectNode> later = createPayroll("later", 8);
             api.submit(later);
@@ -90,7 +95,6 @@ class ClosedBankIT {
     }
 
     private static void waiveBank(ApiFixture api, int shard, String bank) {
-        String shardPath = "/v1/shards/" + shard;
         String ledgerPath = "/v1/gap-ledgers/s%d-e2".formatted(shard);
         Map<String, String> waiver = Map.of("provider", bank, "reason", "No log exists");
         // The waiver is refused until the shard has a primary, and has changed its provider.
@@ -98,6 +102,11 @@ class ClosedBankIT {
                 .untilAsserted(() ->
                         api.operator.post(ledgerPath + "/waive-bank", waiver).expectStatus(200));
         assertThat(api.operator.getJson(ledgerPath).get("complete").asBoolean()).isFalse();
+    }
+
+    private static void resumeShard(ApiFixture api, int shard) {
+        String shardPath = "/v1/shards/" + shard;
+        String ledgerPath = "/v1/gap-ledgers/s%d-e2".formatted(shard);
         awaitCluster()
                 .untilAsserted(() ->
                         api.operator.post(ledgerPath + "/sign-off", REASON).expectStatus(200));
