@@ -25,6 +25,12 @@ class OldBackupIT extends AbstractArchiveTest {
             List.of("account_id", "amount_minor", "currency", "destination", "reference", "metadata");
     private static final Pattern PROVIDER_CONFIRMATION = Pattern.compile("configuration confirm '(provider[^']*)'");
 
+    /**
+     * The backup's bank URL is unreachable until its confirmation. A longer outage holds payouts for the default lag bound, and a
+     * shorter one for this time, which must be well below the timeout.
+     */
+    private static final long MIN_OUTAGE_MS = 45_000;
+
     @ParameterizedTest
     @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void paysEveryoneOnceAfterARestoreOfRelease(String version) throws IOException {
@@ -33,13 +39,11 @@ class OldBackupIT extends AbstractArchiveTest {
         String backup = clusterDirectory.resolve("backup").toString();
         CommandRun.run("backup", "verify", backup).expectExit(0);
         CommandRun.run("restore", backup, "--dir", clusterDirectory.toString()).expectExit(0);
-        // The backup's bank URL is unreachable until its confirmation. As an outage, that would hold payouts for the
-        // default lag bound.
         startCluster(
                 createOptions()
                         .setShardCount(2)
                         .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200)
-                        .putSetting(Setting.MIN_BANK_OUTAGE_MS, TIMEOUT.toMillis()),
+                        .putSetting(Setting.MIN_BANK_OUTAGE_MS, MIN_OUTAGE_MS),
                 LocalCluster.WEST);
         api = cluster.createOperatorApi(LocalCluster.WEST);
         signOffRestore();
