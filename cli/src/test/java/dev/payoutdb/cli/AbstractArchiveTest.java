@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.payoutdb.core.topology.Setting;
 import dev.payoutdb.server.security.Role;
 import dev.payoutdb.testbed.cluster.ClusterApi;
 import dev.payoutdb.testbed.cluster.LocalCluster;
@@ -11,6 +12,7 @@ import dev.payoutdb.testbed.json.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ import java.util.zip.ZipInputStream;
 
 /** Starts a cluster on an archive that a release wrote. See testbed/src/test/resources/compatibility/README.md. */
 abstract class AbstractArchiveTest extends AbstractCommandTest {
+    /** The archive's bank URL is unreachable and states no lag bound, so the wait after a pause can last the default one. */
+    static final Duration PAYMENT_TIMEOUT = TIMEOUT.plusMillis(Setting.RECEIPT_LAG_BOUND_MS.getDefaultValue());
+
     private static final String EMPLOYER = "globex";
     private static final String HELD_RUN_ID = "held-2027-01";
 

@@ -25,12 +25,6 @@ class OldBackupIT extends AbstractArchiveTest {
             List.of("account_id", "amount_minor", "currency", "destination", "reference", "metadata");
     private static final Pattern PROVIDER_CONFIRMATION = Pattern.compile("configuration confirm '(provider[^']*)'");
 
-    /**
-     * The backup's bank URL is unreachable until its confirmation. A longer outage holds payouts for the default lag bound, and a
-     * shorter one for this time, which must be well below the timeout.
-     */
-    private static final long MIN_OUTAGE_MS = 45_000;
-
     @ParameterizedTest
     @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0"})
     void paysEveryoneOnceAfterARestoreOfRelease(String version) throws IOException {
@@ -40,11 +34,7 @@ class OldBackupIT extends AbstractArchiveTest {
         CommandRun.run("backup", "verify", backup).expectExit(0);
         CommandRun.run("restore", backup, "--dir", clusterDirectory.toString()).expectExit(0);
         startCluster(
-                createOptions()
-                        .setShardCount(2)
-                        .putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200)
-                        .putSetting(Setting.MIN_BANK_OUTAGE_MS, MIN_OUTAGE_MS),
-                LocalCluster.WEST);
+                createOptions().setShardCount(2).putSetting(Setting.RECEIPT_LOG_INTERVAL_MS, 200), LocalCluster.WEST);
         api = cluster.createOperatorApi(LocalCluster.WEST);
         signOffRestore();
 
@@ -53,7 +43,7 @@ class OldBackupIT extends AbstractArchiveTest {
         runCommand(0, "outbox", "resume", "--all", "--reason", "No order was lost");
         approveHeldRun();
 
-        await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
+        await().atMost(PAYMENT_TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
         assertThat(payRun.output()).contains(" 0 new, 30 replayed");
     }
 

@@ -93,7 +93,7 @@ class UpgradeIT extends AbstractArchiveTest {
         pausedShards.forEach(
                 shard -> runCommand(0, "outbox", "resume", "--shard", shard.toString(), "--reason", "Upgraded"));
         approveHeldRun();
-        await().atMost(TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
+        await().atMost(PAYMENT_TIMEOUT).untilAsserted(this::assertEveryoneIsPaidOnce);
         assertThat(payRun.output()).contains(" 0 new, 30 replayed");
 
         // A process that cannot read its store sets it aside and copies from its peers, which would hide the failure.
