@@ -40,6 +40,9 @@ class SalvageIT extends AbstractCommandTest {
             "--statement=No power",
             "--reason=Test");
 
+    /** The forced failover's ledger. A false failover on a busy machine changes its epoch. */
+    private String ledgerId = "";
+
     @Test
     void paysTheSalvagedPayoutsOnceAndOnlyOnRequest(@TempDir Path files) throws Exception {
         startCluster(createOptions().setWitnessLayout(WitnessLayout.ONE_REGION), "west");
@@ -49,14 +52,14 @@ class SalvageIT extends AbstractCommandTest {
         await().atMost(SALVAGE_TIMEOUT).until(() -> getSalvage().sources().size() >= 4);
 
         assertThat(getSalvage().missingCount()).isEqualTo(PAYOUT_COUNT);
-        assertThat(runCommand("status").output()).contains("payoutdb ledger salvage export s0-e2");
-        assertThat(runCommand(0, "ledger", "show", "s0-e2").output())
-                .contains("waives witness-0-east-0, which does not answer", "salvage list s0-e2");
-        assertThat(runCommand(0, "ledger", "salvage", "list", "s0-e2").output())
+        assertThat(runCommand("status").output()).contains("payoutdb ledger salvage export " + ledgerId);
+        assertThat(runCommand(0, "ledger", "show", ledgerId).output())
+                .contains("waives witness-0-east-0, which does not answer", "salvage list " + ledgerId);
+        assertThat(runCommand(0, "ledger", "salvage", "list", ledgerId).output())
                 .containsPattern("wage-0 .*needs_review")
                 .containsPattern("wage-1 .*payable");
         Path file = files.resolve("salvage.jsonl");
-        runCommand(0, "ledger", "salvage", "export", "incident-s0-e2", "--output", file.toString());
+        runCommand(0, "ledger", "salvage", "export", "incident-" + ledgerId, "--output", file.toString());
         assertThat(client.createOperatorClient().listShards().getFirst().payoutCount())
                 .isZero();
         checkRefusesAnEditedFile(file);
@@ -73,8 +76,8 @@ class SalvageIT extends AbstractCommandTest {
                 .extracting(Result::getOrThrow)
                 .allMatch(payout -> payout.replayed() && "january".equals(payout.payRunId()));
         assertThat(getSalvage().missingCount()).isEqualTo(1);
-        runCommand(0, "ledger", "salvage", "dismiss", "s0-e2", "--reason=It was cancelled", "--yes");
-        assertThat(client.createOperatorClient().listSalvagedPayouts("s0-e2").stream()
+        runCommand(0, "ledger", "salvage", "dismiss", ledgerId, "--reason=It was cancelled", "--yes");
+        assertThat(client.createOperatorClient().listSalvagedPayouts(ledgerId).stream()
                         .limit(2))
                 .extracting(SalvagedPayout::status)
                 .containsExactly("dismissed", "stored");
@@ -112,7 +115,7 @@ class SalvageIT extends AbstractCommandTest {
         runCommand(0, "outbox", "resume", "--all", "--reason=Orders repeated");
         await().atMost(SALVAGE_TIMEOUT)
                 .untilAsserted(() -> runCommand(0, "switchover", "--all", "--to-site=east", "--reason=Failback"));
-        assertThat(runCommand(0, "ledger", "show", "latest").output()).doesNotContain("s0-e2");
+        assertThat(runCommand(0, "ledger", "show", "latest").output()).doesNotContain(ledgerId);
         assertThat(runCommand(0, "ledger", "salvage", "list", "latest").output())
                 .containsPattern("wage-0 .*needs_review")
                 .containsPattern("wage-1 .*payable");
@@ -154,13 +157,17 @@ class SalvageIT extends AbstractCommandTest {
                 0,
                 Stream.concat(FORCE.stream(), Splitter.on(' ').splitToStream(options))
                         .toArray(String[]::new));
-        runCommand(0, "ledger", "confirm-fence", "s0-e2", "--reason=The old gateway is stopped", "--yes");
+        ledgerId = client.createOperatorClient().listLedgers(0).stream()
+                .filter(ledger -> ledger.forced() != null)
+                .collect(onlyElement())
+                .id();
+        runCommand(0, "ledger", "confirm-fence", ledgerId, "--reason=The old gateway is stopped", "--yes");
         await().atMost(TIMEOUT)
                 .until(() -> client.createOperatorClient()
-                        .getLedger("s0-e2")
+                        .getLedger(ledgerId)
                         .signOffBlockers()
                         .isEmpty());
-        runCommand(0, "ledger", "sign-off", "s0-e2", "--reason=Receipts read");
+        runCommand(0, "ledger", "sign-off", ledgerId, "--reason=Receipts read");
     }
 
     private void checkRefusesAnEditedFile(Path file) throws IOException {
@@ -201,6 +208,6 @@ class SalvageIT extends AbstractCommandTest {
     }
 
     private GapLedger.Salvage getSalvage() {
-        return client.createOperatorClient().getLedger("s0-e2").salvage();
+        return client.createOperatorClient().getLedger(ledgerId).salvage();
     }
 }
